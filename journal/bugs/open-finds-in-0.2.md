@@ -25,7 +25,7 @@ After a complete export, and after an overwrite killed at each of nine points, t
 - Once, a cluster of six nodes did not serve for two minutes after a full restart with one wiped worker. Twenty repetitions passed.
 - A repair upload that is idle for 10 s is discarded, so a very slow link might never finish a repair.
 - A drain after SIGTERM does not wait for the verification of the other copies, and counts the containers of one host as machines.
-- S3's `ExpiredToken` counts as bad input, and so does a 403 if the instance metadata service has never answered.
+- A 403 from S3 counts as bad input if the instance metadata service has never answered.
 - One node with a wrongly named certificate fails a command although another endpoint is healthy.
 - `wait --timeout 1` took 15 s when an outage preceded it.
 - Three overlapped exports exited with 5, where the manual says 2.

@@ -9,6 +9,8 @@
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/utils/xml/XmlSerializer.h>
 #include <aws/s3/S3Client.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadObjectRequest.h>
 
 #include <algorithm>
 #include <array>
@@ -133,6 +135,22 @@ class ErrorCheckingS3Client : public Aws::S3::S3Client {
         std::make_shared<CancellableHttpClient>(configuration);
   }
 
+  // The response to HEAD has no error document, so only a GET can show that status 400 is an expired token.
+  Aws::S3::Model::HeadObjectOutcome HeadObject(
+      const Aws::S3::Model::HeadObjectRequest& request) const override {
+    auto outcome = S3Client::HeadObject(request);
+    if (outcome.IsSuccess() ||
+        outcome.GetError().GetResponseCode() != Aws::Http::HttpResponseCode::BAD_REQUEST)
+      return outcome;
+    Aws::S3::Model::GetObjectRequest probe;
+    probe.WithBucket(request.GetBucket()).WithKey(request.GetKey()).WithRange("bytes=0-0");
+    probe.SetContinueRequestHandler(request.GetContinueRequestHandler());
+    const auto probe_outcome = GetObject(probe);
+    if (!probe_outcome.IsSuccess() && probe_outcome.GetError().ShouldRetry()) return probe_outcome.GetError();
+    // The token may have been renewed since the first request.
+    return S3Client::HeadObject(request);
+  }
+
  protected:
   Aws::Client::AWSError<Aws::Client::CoreErrors> BuildAWSError(
       const std::shared_ptr<Aws::Http::HttpResponse>& response) const override {
@@ -152,8 +170,13 @@ class ErrorCheckingS3Client : public Aws::S3::S3Client {
     body.put('\0');
     const auto document = Aws::Utils::Xml::XmlDocument::CreateFromXmlStream(body);
     body.seekg(0);
-    if (!document.WasParseSuccessful() || !document.GetRootElement().IsNull())
-      return S3Client::BuildAWSError(response);
+    if (!document.WasParseSuccessful() || !document.GetRootElement().IsNull()) {
+      auto error = S3Client::BuildAWSError(response);
+      // Temporary credentials are renewed by their source, and say nothing about the path.
+      if (error.GetExceptionName() == "ExpiredToken")
+        error.SetRetryableType(Aws::Client::RetryableType::RETRYABLE);
+      return error;
+    }
     // The SDK does not parse a failed stream, and classifies the error by its HTTP status.
     body.setstate(std::ios::failbit);
     auto error = S3Client::BuildAWSError(response);

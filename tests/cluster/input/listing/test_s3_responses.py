@@ -154,6 +154,32 @@ def test_altered_continuation_token_skips_no_directory(jobs, server):
     assert jobs.run_job(PREFIX)["cycle_count"] == 3
 
 
+@pytest.mark.parametrize("path", [PREFIX, f"{PREFIX}/east.csv"])
+def test_expired_token_fails_no_job(cluster, server, path):
+    """S3 answers with status 400, which for HEAD has no error document."""
+    server.objects = {"in/east.csv": format_self_transfer(1)}
+    server.error_code = "ExpiredToken"
+    server.on_request = lambda operation, key: 400
+    client = cluster.client
+    client.submit_job("job", path)
+
+    def find_failure():
+        status = client.get_status("job")
+        return status if status["state"] == "failed" or "ExpiredToken" in str(status) else None
+
+    assert wait_until(find_failure, "S3 refuses the token")["state"] != "failed"
+    server.on_request = lambda operation, key: None
+    client.wait_for_job("job")
+    assert client.get_status("job")["cycle_count"] == 1
+
+
+def test_other_error_with_status_400_is_bad_input(jobs, server):
+    server.objects = {"in/east.csv": format_self_transfer(1)}
+    server.error_code = "InvalidRequest"
+    server.on_request = lambda operation, key: 400
+    assert "HTTP status 400" in jobs.expect_rejection(f"{PREFIX}/east.csv")
+
+
 def test_outage_of_the_credentials_endpoint_fails_no_job(program, server, tmp_path):
     server.objects = {"in/east.csv": EAST_ROWS, "in/west.csv": WEST_ROWS}
     is_endpoint_up = threading.Event()
