@@ -26,7 +26,6 @@ After a complete export, and after an overwrite killed at each of nine points, t
 - A repair upload that is idle for 10 s is discarded, so a very slow link might never finish a repair.
 - A drain after SIGTERM does not wait for the verification of the other copies, and counts the containers of one host as machines.
 - A 403 from S3 counts as bad input if the instance metadata service has never answered.
-- One node with a wrongly named certificate fails a command although another endpoint is healthy.
 - `wait --timeout 1` took 15 s when an outage preceded it.
 - Three overlapped exports exited with 5, where the manual says 2.
 - A restore while a completion waits for the witnesses stalls that job, with the advice to start all nodes.

@@ -98,6 +98,7 @@ class Connection:
             token = read_token(credentials_directory)
         self._endpoints = list(endpoints)
         self._has_discovered_endpoints = len(endpoints) > 1
+        self._has_connected = False
         self._timeout_seconds = timeout_seconds
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls_context: ssl.SSLContext | None = None
@@ -140,17 +141,21 @@ class Connection:
         """
         deadline = None
         failure_count = 0
+        certificate_error = None
         while True:
             try:
                 if not self._has_discovered_endpoints:
                     self._discover_endpoints()
                 return receive(self._send_request(request))
-            except ssl.SSLCertVerificationError:
-                raise
             except (UnavailableError, *NETWORK_ERRORS) as error:
                 failed_endpoint = self._endpoints[0]
                 self._endpoints = self._endpoints[1:] + self._endpoints[:1]
                 failure_count += 1
+                if isinstance(error, ssl.SSLCertVerificationError):
+                    certificate_error = error
+                # Once a node has been trusted, the certificate authority is right, and this is an outage.
+                if certificate_error and not self._has_connected and failure_count >= len(self._endpoints):
+                    raise certificate_error from None
                 # One node that is down is not an outage, however short the timeout is.
                 if time.monotonic() >= request.deadline and failure_count >= min(2, len(self._endpoints)):
                     raise TimeoutError(f"the timeout has passed; {failed_endpoint}: {error}") from error
@@ -182,6 +187,7 @@ class Connection:
         )
         try:
             connection.request("GET", "/health")
+            self._has_connected = True
             connection.getresponse().read()
             connection.timeout = min(self._timeout_seconds, request.timeout_seconds)
             if isinstance(connection.sock, socket.socket):

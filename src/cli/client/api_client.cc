@@ -190,7 +190,11 @@ void ApiClient::select_ready_node(Clock::time_point deadline) {
     for (size_t offset = first; offset < std::min(node_count, first + kConcurrentProbeCount); ++offset) {
       ApiAccess access = access_;
       access.endpoints = {access_.endpoints[(endpoint_index_ + offset) % node_count]};
-      probes.push_back(std::async(std::launch::async, [access] { return ApiClient(access).probe_health(); }));
+      probes.push_back(std::async(std::launch::async, [access] {
+        NodeHealth health = NodeHealth::kUnreachable;
+        catch_error([&] { health = ApiClient(access).probe_health(); });
+        return health;
+      }));
     }
     for (size_t index = 0; index < probes.size(); ++index) {
       if (probes[index].get() != NodeHealth::kReady) continue;
@@ -207,6 +211,7 @@ void ApiClient::send_call(const ApiCall& call,
   const size_t node_count = access_.endpoints.size();
   Clock::time_point deadline = Clock::now() + kFailoverTimeout;
   ApiError failure(ApiErrorKind::kUnavailable, "no node is ready");
+  std::optional<Error> certificate_error;
   unsigned unavailable_reply_count = 0;
   Clock::time_point concurrent_probe_time = Clock::now() + kSequentialProbeTimeout;
   sent_count_ = 0;
@@ -219,8 +224,8 @@ void ApiClient::send_call(const ApiCall& call,
       select_ready_node(deadline);
       concurrent_probe_time = Clock::time_point::max();
     }
-    if (attempt < node_count && !is_node_confirmed_ && probe_health() != NodeHealth::kReady) continue;
     try {
+      if (attempt < node_count && !is_node_confirmed_ && probe_health() != NodeHealth::kReady) continue;
       HttpClient& client = get_http_client();
       ++sent_count_;
       has_response_ = false;
@@ -238,6 +243,11 @@ void ApiClient::send_call(const ApiCall& call,
       failure = error;
       ++unavailable_reply_count;
     } catch (const Error& error) {
+      // The TLS handshake was refused, so nothing was sent. Another node may have a valid certificate.
+      if (error.get_code() == ErrorCode::kUnauthorized) {
+        certificate_error = error;
+        continue;
+      }
       if (error.get_code() != ErrorCode::kUnavailable) throw;
       // The first node may have worked for any time before it fell silent.
       if (call.is_bulk && sent_count_ == 1) deadline = std::max(deadline, Clock::now() + kFailoverTimeout);
@@ -245,6 +255,8 @@ void ApiClient::send_call(const ApiCall& call,
         failure = {ApiErrorKind::kUnavailable, "the cluster does not answer: {}", error.what()};
     }
   }
+  // Once a node has been trusted, the client's certificate authority is right, and this is an outage.
+  if (certificate_error && !has_connected_) throw Error(*certificate_error);
   throw ApiError(failure);
 }
 

@@ -7,6 +7,7 @@ import subprocess
 import threading
 
 import pytest
+import roundtrip
 
 
 @pytest.fixture
@@ -21,6 +22,7 @@ def issue_certificate(credentials, common_name, alternative_name):
     command = ["openssl", "req", "-x509", "-nodes", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
     command += ["-CA", credentials / "ca.pem", "-CAkey", credentials / "ca-key.pem"]
     command += ["-subj", f"/CN={common_name}", "-addext", f"subjectAltName={alternative_name}"]
+    command += ["-addext", "basicConstraints=CA:FALSE"]
     subprocess.run([*command, "-keyout", key_path, "-out", path], check=True, capture_output=True)
     path.write_text(path.read_text() + key_path.read_text())
     return path
@@ -67,3 +69,24 @@ def test_command_checks_the_certificate(
         result = program.run("jobs", *options, expected_exit_code=0 if is_accepted else 1)
     assert any(authorizations) == is_accepted
     assert is_accepted or "does not name the host" in result.stderr
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_client_skips_an_endpoint_with_a_wrong_certificate(program, credentials, client):
+    refused_authorizations, accepted_authorizations = [], []
+    with (
+        serve_empty_job_list(
+            issue_certificate(credentials, "etcd", "DNS:etcd.invalid"), refused_authorizations
+        ) as refused_port,
+        serve_empty_job_list(
+            issue_certificate(credentials, "proxy", "IP:127.0.0.1"), accepted_authorizations
+        ) as accepted_port,
+    ):
+        endpoints = [f"https://127.0.0.1:{port}" for port in (refused_port, accepted_port)]
+        if client == "command":
+            options = ["--endpoint", endpoints[0], "--endpoint", endpoints[1], "--credentials", credentials]
+            program.run("jobs", *options)
+        else:
+            assert roundtrip.Client(endpoints, credentials_directory=credentials).list_jobs() == []
+    assert not refused_authorizations
+    assert any(accepted_authorizations)
