@@ -16,7 +16,8 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 ### An archived job depends on its manifest alone
 
 - **Cause.** Its record has only totals, so `JobLoader::read_manifest` fails without a copy, and nothing recomputes a manifest.
-- **Steps.** Complete five jobs, remove all copies of the first one's manifest, of which there are up to five, and fail over. Its cycles are unavailable although its segments are intact.
+- **Since then,** [every seed has a copy](archived-job-was-lost-beside-intact-seeds.md), which narrows this case.
+- **Steps.** Complete five jobs, remove all copies of the first one's manifest, and fail over. Its cycles are unavailable although its segments are intact.
 - **Smallest fix.** None is small. A loader could accept the job's segments from the nodes' inventories if their digests add up to the record's.
   It would also have to rebuild the ranges, the pieces' roles and the component table's layout, which only the manifest has. This was not tried. `test_status_reports_a_destroyed_blob_that_cannot_be_recomputed` shows the loss, which the status reports.
 

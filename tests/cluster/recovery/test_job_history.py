@@ -6,6 +6,8 @@ import shutil
 from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, JobRunner
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
+from tests.harness.node_cluster import NodeCluster
 from tests.harness.oracle import solve_by_brute_force
 from tests.harness.waiting import wait_until
 
@@ -61,3 +63,58 @@ def test_job_with_many_input_paths_is_archived(program, tmp_path):
                 expected["job_id"],
                 expected["specification"],
             )
+
+
+def archive_jobs(cluster, tmp_path, job_count):
+    """Return the names of the archived jobs, and the answer that each has."""
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    client = cluster.get_client(0)
+    names = [f"job-{index}" for index in range(job_count + UNARCHIVED_JOB_COUNT)]
+    for name in names:
+        client.submit_job(name, path, wait=True)
+    archived_names = names[:job_count]
+    wait_until(
+        lambda: not any(client.get_status(name)["partitions"] for name in archived_names),
+        "the first jobs are archived",
+    )
+    return archived_names, client.read_answer(names[-1])
+
+
+def destroy_manifests(cluster, indexes):
+    """Restart all nodes, those of `indexes` without their manifests."""
+    all_indexes = range(len(cluster.peer_ports))
+    cluster.kill_nodes(*all_indexes)
+    for index in indexes:
+        for path in cluster.get_data_directory(index).glob("blobs/*manifest*.blob"):
+            path.unlink()
+    cluster.start_nodes(*all_indexes)
+
+
+def test_archived_jobs_outlive_the_manifests_on_all_nodes_but_one_seed(program, tmp_path):
+    with NodeCluster(program, tmp_path / "cluster", 8) as cluster:
+        names, expected = archive_jobs(cluster, tmp_path, 4)
+        client = cluster.get_client(0)
+        wait_until(
+            lambda: client.run_json("cluster", "status")["under_replicated_blob_count"] == 0,
+            "repair has ended",
+        )
+        job_ids = [client.get_status(name)["job_id"] for name in names]
+        holder_counts = [
+            len({path.parent for path in cluster.directory.glob(f"node-*/blobs/{job_id}+*manifest*.blob")})
+            for job_id in job_ids
+        ]
+        destroy_manifests(cluster, range(1, 8))
+        for name in names:
+            assert client.read_answer(name) == expected
+        assert holder_counts == [8] * len(names)
+
+
+@mark_known_symptom("the manifest of an archived job cannot be recomputed")
+def test_archived_job_outlives_every_copy_of_its_manifest(program, tmp_path):
+    with NodeCluster(program, tmp_path / "cluster", 3, seed_count=1) as cluster:
+        (name,), expected = archive_jobs(cluster, tmp_path, 1)
+        destroy_manifests(cluster, range(3))
+        client = cluster.get_client(0)
+        result = client.run("cycles", name, expected_exit_code=None)
+        check_no_symptom(result.exit_code != 0 and "is archived" in result.stderr, result.stderr)
+        assert client.read_answer(name) == expected

@@ -281,5 +281,80 @@ TEST_P(JobHistoryTest, JobsStayExactWhenTheyAreArchivedUnderRandomFaults) {
   for (JobClient& job : jobs) job.expect_exact_completion();
 }
 
+// The first three of 16 nodes are seeds. With three machines, each seed shares one with workers.
+class ArchiveSeedTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    for (auto& [address, node] : cluster.get_nodes()) {
+      (seeds.size() < 3 ? seeds : workers).push_back(address);
+      node.info.set_is_metadata_member(workers.empty());
+      cluster.restart_node(address);
+    }
+    cluster.run_for(1);
+  }
+
+  void run_and_archive_job() {
+    JobClient later_job(cluster, "later");
+    for (JobClient* client : {&job, &later_job}) {
+      client->call_action(ACTION_SUBMIT);
+      client->expect_exact_completion();
+    }
+    cluster.run_for(kUnloadSeconds);
+  }
+
+  std::set<std::string> list_holders() {
+    const KeyValue entry = cluster.read_entries(get_record_key(job.fetch_status().job_id())).at(0);
+    const auto record = parse_record<JobRecord>(entry.key, entry.value);
+    EXPECT_TRUE(record.has_archive());
+    return list_copies(cluster)[record.manifest().id()];
+  }
+
+  void expect_all_copies() {
+    const std::set<std::string> holders = list_holders();
+    EXPECT_THAT(holders, testing::IsSupersetOf(seeds));
+    EXPECT_THAT(holders, SizeIs(seeds.size() + std::min<size_t>(GetParam(), 5)));
+  }
+
+  SimulatedCluster cluster{16, GetParam()};
+  JobClient job{cluster};
+  std::vector<std::string> seeds;
+  std::vector<std::string> workers;
+};
+
+INSTANTIATE_TEST_SUITE_P(MachineCounts, ArchiveSeedTest, testing::Values(3, 16));
+
+TEST_P(ArchiveSeedTest, JobSurvivesTheLossOfEveryHolderButAMajorityOfTheSeeds) {
+  run_and_archive_job();
+  std::set<std::string> holders = list_holders();
+  for (const size_t index : {1, 2}) holders.erase(seeds[index]);
+  for (const std::string& address : holders) cluster.restart_node(address, /*is_wiped=*/true);
+  cluster.replace_coordinator();
+  cluster.run_for(kUnloadSeconds);
+  job.expect_exact_results();
+  expect_all_copies();
+}
+
+TEST_P(ArchiveSeedTest, CopiesNeitherGrowNorMoveToTheSeeds) {
+  run_and_archive_job();
+  for (const auto& [address, node] : cluster.get_nodes()) {
+    expect_all_copies();
+    cluster.restart_node(address, /*is_wiped=*/true);
+    cluster.replace_coordinator();
+    cluster.run_for(20);
+  }
+}
+
+TEST_P(ArchiveSeedTest, SeedThatIsDownOrFullDoesNotDelayTheArchive) {
+  cluster.get_node(seeds[0]).is_dead = true;
+  cluster.get_node(seeds[1]).is_disk_full = true;
+  cluster.run_for(5);
+  run_and_archive_job();
+  EXPECT_THAT(list_holders(), testing::Contains(seeds[2]));
+  remove_faults(cluster);
+  cluster.get_node(seeds[1]).is_disk_full = false;
+  cluster.run_for(20);
+  EXPECT_THAT(list_holders(), testing::IsSupersetOf(seeds));
+}
+
 }  // namespace
 }  // namespace roundtrip

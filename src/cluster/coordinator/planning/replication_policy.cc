@@ -25,6 +25,8 @@ constexpr uint64_t kFreeDiskBytesMin = kMebibyte;
 // as a node's memory, up to the second size.
 constexpr uint64_t kUsualBlobBytes = 16 * kMebibyte;
 constexpr uint64_t kLikelyBlobBytesMax = 4096 * kMebibyte;
+// The further copies of archives leave a seed this much beyond its reserve, for large writes of metadata.
+constexpr uint64_t kArchiveSeedFreeBytesMin = 1024 * kMebibyte;
 
 // Whether `node` and all `holders` have an element of `partitions_by_node` in common.
 bool have_common_partition(std::span<const std::vector<uint32_t>> partitions_by_node, NodeIndex node,
@@ -83,13 +85,19 @@ ReplicationPolicy::ReplicationPolicy(const Membership& membership, unsigned copy
       host_by_node_(find_separable_hosts(membership, nodes_)) {
   const auto get_space = [&](NodeIndex node) { return membership[node].load.available_disk_bytes(); };
   std::set<std::string_view> domains;
+  std::set<std::string_view> worker_domains;
   for (const NodeIndex node : nodes_) {
     is_listed_[node] = true;
     if (domains.size() < kArchiveCopyCount) domains.insert(get_domain(node));
-    if (!is_seed(node) && (!emptiest_worker_ || get_space(node) > get_space(*emptiest_worker_)))
-      emptiest_worker_ = node;
+    if (is_seed(node)) {
+      seeds_.push_back(node);
+      continue;
+    }
+    if (worker_domains.size() < kArchiveCopyCount) worker_domains.insert(get_domain(node));
+    if (!emptiest_worker_ || get_space(node) > get_space(*emptiest_worker_)) emptiest_worker_ = node;
   }
   domain_count_ = domains.size();
+  worker_domain_count_ = worker_domains.size();
 }
 
 unsigned ReplicationPolicy::get_copy_count(BlobKind kind) const {
@@ -112,6 +120,14 @@ std::string_view ReplicationPolicy::get_domain(NodeIndex node) const {
 bool ReplicationPolicy::needs_worker_copy(BlobKind kind, uint64_t size) const {
   return kind != BlobKind::kCheckpoint && emptiest_worker_ &&
          has_disk_space(membership_[*emptiest_worker_], size);
+}
+
+std::vector<NodeIndex> ReplicationPolicy::list_archive_seeds(uint64_t size) const {
+  std::vector<NodeIndex> seeds = seeds_;
+  std::erase_if(seeds, [&](NodeIndex seed) {
+    return !has_disk_space(membership_[seed], size + kArchiveSeedFreeBytesMin);
+  });
+  return seeds;
 }
 
 bool ReplicationPolicy::has_only_seeds(std::span<const NodeIndex> nodes) const {
@@ -233,6 +249,26 @@ std::optional<NodeIndex> ReplicationPolicy::select_repair_target(
   worker_query.origin = query.holders.front();
   worker_query.holders = {};
   return select_emptiest(worker_query);
+}
+
+std::optional<NodeIndex> ReplicationPolicy::select_archive_target(std::span<const NodeIndex> targets,
+                                                                  HolderQuery query) const {
+  std::vector<NodeIndex> workers(query.holders.begin(), query.holders.end());
+  std::erase_if(workers, [this](NodeIndex node) { return is_seed(node); });
+  query.holders = workers;
+  const NodePredicate is_eligible = std::move(query.is_eligible);
+  query.is_eligible = [&](NodeIndex node) {
+    return !is_seed(node) && std::ranges::count(targets, node) > 0 && is_eligible(node);
+  };
+  std::vector<NodeIndex> candidates;
+  if (const std::optional<NodeIndex> worker = select_holder(query)) candidates.push_back(*worker);
+  for (const NodeIndex node : targets) {
+    if (is_seed(node) && is_eligible(node)) candidates.push_back(node);
+  }
+  for (const NodeIndex node : candidates) {
+    if (!query.is_preferred || query.is_preferred(node, workers)) return node;
+  }
+  return candidates.empty() ? std::nullopt : std::optional(candidates.front());
 }
 
 // Replaces the last holder for which a node that is no seed can stand in.

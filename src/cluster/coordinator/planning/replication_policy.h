@@ -65,6 +65,11 @@ class ReplicationPolicy {
   // Whether the blob must have a copy on a node that is no seed, because a restore of the seeds' whole
   // directories would otherwise lose it. False if no such node has room for it.
   bool needs_worker_copy(BlobKind kind, uint64_t size) const;
+  // An archive replaces records that every seed had, and cannot be recomputed. So each of these seeds gets a
+  // copy, whatever its failure domain. They are those with ample room for `size`.
+  std::vector<NodeIndex> list_archive_seeds(uint64_t size) const;
+  // The copies that an archive should have on the other nodes, since the seeds may be restored together.
+  unsigned get_archive_worker_copy_count() const { return worker_domain_count_; }
 
   // For the blobs of a writer that is `first_choices[0]`, or that should go to `first_choices`. Where
   // possible no element of `partitions_by_node` is common to all holders, so that the loss of one partition's
@@ -85,6 +90,8 @@ class ReplicationPolicy {
   // the least `bytes_by_node`, if that is not empty.
   std::optional<NodeIndex> select_repair_target(BlobKind kind, uint64_t size, HolderQuery query,
                                                 std::span<const uint64_t> bytes_by_node = {}) const;
+  // An eligible one of `targets`, which may share its failure domain with a holder if either is a seed.
+  std::optional<NodeIndex> select_archive_target(std::span<const NodeIndex> targets, HolderQuery query) const;
 
   // The three nodes on which a blob with these `holders` should stay, unless it has just those, or lacks
   // copies. In a large cluster, one of them may be a member of the blob's copyset that has no copy yet.
@@ -114,6 +121,8 @@ class ReplicationPolicy {
   std::vector<bool> is_listed_;          // by node: whether it is in `nodes_`
   std::vector<NodeIndex> host_by_node_;  // see find_container_hosts
   size_t domain_count_ = 0;
+  size_t worker_domain_count_ = 0;  // at most kArchiveCopyCount
+  std::vector<NodeIndex> seeds_;
   // Of the nodes that are no seeds, the one with the most disk space.
   std::optional<NodeIndex> emptiest_worker_;
   mutable std::vector<NodeIndex> host_order_;

@@ -112,8 +112,9 @@ bool Repairer::has_all_copies(const std::string& committed_id) const {
 
 // The further copies of an archive are missing only if a node has room for one.
 bool Repairer::lacks_copies(const CatalogEntry& entry, const CopyCounts& counts, unsigned copy_count) const {
-  return counts.lacks_safe_worker || (copy_count < get_full_copy_count(entry.kind) &&
-                                      (copy_count < get_full_copy_count() || has_target(entry)));
+  return counts.lacks_safe_worker || !list_archive_targets(entry).empty() ||
+         (copy_count < get_full_copy_count(entry.kind) &&
+          (copy_count < get_full_copy_count() || has_target(entry)));
 }
 
 void Repairer::start_draining() {
@@ -240,7 +241,8 @@ void Repairer::scan_blob(const std::string& id, const CatalogEntry& entry, Scan&
       counts.expected < (entry.kind == BlobKind::kArchive ? full_count : context_.copy_count);
   const CopyCounts delayed_counts = count_copies(entry, ReplicationPolicy::kReplacementDelaySeconds);
   const bool lacks_domain = (is_urgent || delayed_counts.expected < full_count) && has_target(entry);
-  if (!has_source || !(lacks_domain || delayed_counts.lacks_expected_worker)) return;
+  const bool lacks_holder = delayed_counts.lacks_expected_worker || !list_archive_targets(entry).empty();
+  if (!has_source || !(lacks_domain || lacks_holder)) return;
   if (!is_copying && !overdue_targets_.empty() && !select_target(id, entry, list_intact_sources(id, entry)))
     return;
   if (failure != nullptr || !has_intact_source) {
@@ -328,6 +330,25 @@ bool Repairer::has_target(const CatalogEntry& entry) const {
                              [&](NodeIndex node) { return can_store_copy(node, entry); });
 }
 
+// The nodes that could take a copy that an archive lacks: the workers, and then the seeds. The copies on the
+// seeds do not count for the failure domains of the workers. Empty for any other blob.
+std::vector<NodeIndex> Repairer::list_archive_targets(const CatalogEntry& entry) const {
+  std::vector<NodeIndex> targets;
+  if (entry.kind != BlobKind::kArchive) return targets;
+  const Membership& membership = context_.membership;
+  CatalogEntry worker_entry = entry;
+  std::erase_if(worker_entry.copies,
+                [&](const CatalogEntry::Copy& copy) { return membership.is_seed(membership[copy.node]); });
+  if (count_copies(worker_entry, 0).expected < policy_->get_archive_worker_copy_count()) {
+    std::ranges::copy_if(policy_->get_nodes(), std::back_inserter(targets), [&](NodeIndex node) {
+      return !membership.is_seed(membership[node]) && can_store_copy(node, worker_entry);
+    });
+  }
+  std::ranges::copy_if(policy_->list_archive_seeds(entry.size), std::back_inserter(targets),
+                       [&](NodeIndex seed) { return membership[seed].is_usable() && !entry.has_copy(seed); });
+  return targets;
+}
+
 std::vector<NodeIndex> Repairer::list_staying_holders(const CatalogEntry& entry) const {
   std::vector<NodeIndex> holders;
   for (const CatalogEntry::Copy& copy : entry.copies) {
@@ -374,8 +395,13 @@ std::optional<NodeIndex> Repairer::select_target(const std::string& id, const Ca
       });
     };
   }
-  return policy_->select_repair_target(entry.kind, entry.size, query,
-                                       is_piece ? std::span<const uint64_t>() : bytes_by_node_);
+  const std::vector<NodeIndex> archive_targets = list_archive_targets(entry);
+  if (archive_targets.empty() || count_copies(entry, 0).expected < get_full_copy_count(entry.kind)) {
+    const std::optional<NodeIndex> target = policy_->select_repair_target(
+        entry.kind, entry.size, query, is_piece ? std::span<const uint64_t>() : bytes_by_node_);
+    if (target || archive_targets.empty()) return target;
+  }
+  return policy_->select_archive_target(archive_targets, query);
 }
 
 void Repairer::mark_overdue_copies() {

@@ -107,6 +107,7 @@ class Repairer {
   bool can_store_copy(NodeIndex node, const CatalogEntry& entry) const;
   std::vector<NodeIndex> list_staying_holders(const CatalogEntry& entry) const;
   bool has_target(const CatalogEntry& entry) const;
+  std::vector<NodeIndex> list_archive_targets(const CatalogEntry& entry) const;
   std::optional<NodeIndex> select_target(const std::string& id, const CatalogEntry& entry,
                                          const std::vector<NodeIndex>& intact_sources) const;
   void mark_overdue_copies();
