@@ -22,7 +22,8 @@ CycleTextOptions get_text_options(const CycleQuery& query) {
 
 void apply_closed_since(const CycleQuery& query, BlockReader& reader) {
   if (!query.has_closed_since_whole()) return;
-  const ExactTime closed_since{query.closed_since_whole(), query.closed_since_fraction()};
+  ClosedSince closed_since{{query.closed_since_whole(), query.closed_since_fraction()}};
+  if (query.has_format_period_seconds()) closed_since.format_period_seconds = query.format_period_seconds();
   reader.get_witnesses().keep_witnesses(
       [&](std::span<const WitnessHop> hops) { return is_closed_since(hops.back(), closed_since); });
 }

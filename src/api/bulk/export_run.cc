@@ -22,7 +22,7 @@ std::string_view get_format_name(ExportFormat format) {
 class TableWriter {
  public:
   TableWriter(PartCluster cluster, const JobStatus& status, const ExportDirectory& directory,
-              ExportFormat format, std::optional<ExactTime> closed_since)
+              ExportFormat format, std::optional<ClosedSince> closed_since)
       : cluster_(std::move(cluster)), store_(directory.get_store()), extension_(get_format_name(format)) {
     prototype_.set_directory(directory.get_location());
     prototype_.set_claim(directory.get_claim());
@@ -30,8 +30,10 @@ class TableWriter {
     prototype_.set_max_length(status.spec().max_length());
     prototype_.set_has_currency(has_currency_option(status.spec().input()));
     if (!closed_since) return;
-    prototype_.set_closed_since_whole(closed_since->whole);
-    prototype_.set_closed_since_fraction(closed_since->fraction);
+    prototype_.set_closed_since_whole(closed_since->time.whole);
+    prototype_.set_closed_since_fraction(closed_since->time.fraction);
+    if (closed_since->format_period_seconds)
+      prototype_.set_format_period_seconds(*closed_since->format_period_seconds);
   }
 
   // A table without rows still gets a file, which tells readers its columns. Returns the totals of the cycles
@@ -123,7 +125,7 @@ std::string write_export(const PartCluster& cluster, const ResultSnapshot& snaps
                          const ExportDirectory& directory, const ExportSettings& settings) {
   const JobStatus& status = snapshot.status();
   ResultSelection selection = select_results(snapshot, settings.reachable_only, !settings.components_only);
-  const std::optional<ExactTime> closed_since = parse_closed_since(status, settings.closed_since);
+  const std::optional<ClosedSince> closed_since = parse_closed_since(status, settings.closed_since);
   const bool has_transfers = status.spec().input().has_time_order() && !settings.components_only;
   const auto check_client = [&] { directory.get_store().check_connection(); };
   std::vector<PartNode> nodes = probe_writers({cluster.executor, cluster.nodes, check_client},

@@ -67,9 +67,12 @@ void export_file(BlobSource& blobs, const PartRequest& request, const CallCheck&
   hit_crash_point("export.before_part_open");
   HashedFile file(store->stage_part(request.claim(), request.file_name()));
   const BlockSubset subset{request.first_block(), std::max(request.block_stride(), 1U)};
-  std::optional<ExactTime> closed_since;
-  if (request.has_closed_since_whole())
-    closed_since = {request.closed_since_whole(), request.closed_since_fraction()};
+  std::optional<ClosedSince> closed_since;
+  if (request.has_closed_since_whole()) {
+    closed_since = ClosedSince{{request.closed_since_whole(), request.closed_since_fraction()}};
+    if (request.has_format_period_seconds())
+      closed_since->format_period_seconds = request.format_period_seconds();
+  }
   ExportedFile exported;
   if (request.kind() == PART_EXPORT_CYCLES) {
     exported = export_cycles(blobs, inputs, request.max_length(), format, file, subset, closed_since);

@@ -106,13 +106,17 @@ void complete_cycle_options(const JobStatus& status, CycleTextOptions& options) 
   options.has_currency = has_currency_option(status.spec().input());
 }
 
-std::optional<ExactTime> parse_closed_since(const JobStatus& status, const std::optional<std::string>& text) {
+std::optional<ClosedSince> parse_closed_since(const JobStatus& status,
+                                              const std::optional<std::string>& text) {
   if (!text) return std::nullopt;
   require_time_order(status, "--closed-since");
   const TransferTime time = parse_closed_since_time(*text);
   // A job without a layout, or without kept rows, has neither cycles nor a form of time.
   if (status.has_layout() && status.rows().kept() > 0) check_time_form(status, time, *text);
-  return to_exact_time(time.value);
+  ClosedSince closed_since{to_exact_time(time.value)};
+  if (const std::string& format = status.spec().input().time_format(); !format.empty())
+    closed_since.format_period_seconds = get_format_period_seconds(format);
+  return closed_since;
 }
 
 void check_cycle_count(const ResultSelection& selection, uint64_t cycle_count_max, uint64_t written_count,

@@ -8,8 +8,8 @@
 
 #include "api/protocol/json.h"
 #include "cluster/status.pb.h"
-#include "graph/time_scale.h"
 #include "results/text_output.h"
+#include "results/witness/witness_filter.h"
 
 namespace roundtrip {
 
@@ -38,7 +38,8 @@ void complete_cycle_options(const JobStatus& status, CycleTextOptions& options);
 
 // The value of --closed-since, if `text` is present. Throws kInvalidInput for a plain job, and for a time
 // whose form is not that of the job's times.
-std::optional<ExactTime> parse_closed_since(const JobStatus& status, const std::optional<std::string>& text);
+std::optional<ClosedSince> parse_closed_since(const JobStatus& status,
+                                              const std::optional<std::string>& text);
 
 // Throws kCorrupt unless a read of `selection`, limited to `cycle_count_max`, had to write `written_count`
 // cycles. --closed-since has left out `skipped_count`.

@@ -7,14 +7,14 @@
 
 #include "api/server/preemptible_writer.h"
 #include "cluster/status.pb.h"
-#include "graph/time_scale.h"
+#include "results/witness/witness_filter.h"
 
 namespace roundtrip {
 
 class CycleStream {
  public:
   CycleStream(BlobSource& blobs, CycleTextOptions options, PreemptibleWriter& writer,
-              std::optional<ExactTime> closed_since = std::nullopt)
+              std::optional<ClosedSince> closed_since = std::nullopt)
       : blobs_(blobs), options_(options), writer_(writer), closed_since_(closed_since) {}
 
   void write_segments(std::span<const RangeSegment> segments);
@@ -31,7 +31,7 @@ class CycleStream {
   BlobSource& blobs_;
   const CycleTextOptions options_;
   PreemptibleWriter& writer_;
-  const std::optional<ExactTime> closed_since_;
+  const std::optional<ClosedSince> closed_since_;
 
   // Of the completed blocks.
   uint64_t cycle_count_ = 0;

@@ -44,8 +44,10 @@ CycleQuery parse_query(const RequestTarget& target, const JobStatus& status) {
   query.set_lists_transfers(options.lists_transfers);
   query.set_has_currency(options.has_currency);
   if (const auto closed_since = parse_closed_since(status, target.find_text("closed_since"))) {
-    query.set_closed_since_whole(closed_since->whole);
-    query.set_closed_since_fraction(closed_since->fraction);
+    query.set_closed_since_whole(closed_since->time.whole);
+    query.set_closed_since_fraction(closed_since->time.fraction);
+    if (closed_since->format_period_seconds)
+      query.set_format_period_seconds(*closed_since->format_period_seconds);
   }
   return query;
 }

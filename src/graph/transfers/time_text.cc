@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdlib>
 #include <iterator>
@@ -146,6 +147,16 @@ void append_iso_time(std::string& text, const IsoTime& time) {
     text.erase(text.rfind('.') + spelling.precision + (spelling.precision > 0));
   }
   append_zone(text, spelling);
+}
+
+int64_t get_time_period_seconds(std::string_view text) {
+  const size_t separator_index = text.find_first_of(" T");
+  const std::string_view clock = separator_index == text.npos ? "" : text.substr(separator_index + 1);
+  if (clock.empty() || clock[0] < '0' || clock[0] > '9') return 86400;
+  // An offset may have a colon too.
+  const auto colon_count = std::ranges::count(clock.substr(0, clock.find_first_of("+-Z")), ':');
+  if (colon_count == 0) return 3600;
+  return colon_count == 1 ? 60 : 0;
 }
 
 }  // namespace roundtrip

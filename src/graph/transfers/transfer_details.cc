@@ -172,4 +172,9 @@ bool has_calendar_time(ByteSpan details) {
   return TransferTime{.kind = static_cast<TimeKind>(kinds >> kTimeShift & 3)}.is_calendar_time();
 }
 
+bool has_usual_iso_time(ByteSpan details) {
+  const auto kinds = ByteReader(details).read_value<uint8_t>();
+  return static_cast<TimeKind>(kinds >> kTimeShift & 3) == TimeKind::kUsualIsoTime;
+}
+
 }  // namespace roundtrip

@@ -67,5 +67,7 @@ void decode_transfer_details(ByteSpan bytes, ExactTime time, TransferDetails& de
 
 // Whether the time of the transfer is a calendar time, and not a number.
 bool has_calendar_time(ByteSpan details);
+// Whether it is a TimeKind::kUsualIsoTime, which no time in a --time-format is.
+bool has_usual_iso_time(ByteSpan details);
 
 }  // namespace roundtrip

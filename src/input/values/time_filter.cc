@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "graph/transfers/time_text.h"
 
 namespace roundtrip {
 namespace {
@@ -69,10 +70,10 @@ void check_bound_unit(std::string_view option, long double bound, double time_mi
 std::optional<TimeInterval> try_parse_time_interval(std::string_view text) {
   const auto time = try_parse_time(text);
   if (!time) return std::nullopt;
-  if (!time->is_iso_8601 || text.find(':') != text.npos) return TimeInterval{*time};
-  const size_t separator_index = text.find_first_of(" T");
-  const bool has_hour = separator_index != text.npos && has_digit(text.substr(separator_index));
-  return TimeInterval{*time, has_hour ? kHourNanoseconds : kDayNanoseconds};
+  if (!time->is_iso_8601) return TimeInterval{*time};
+  // A directory such as dt=2024-01-31T09:00 does not state its period, so only TimeParser counts a minute.
+  const long double duration = get_time_period_seconds(text) * kSecondNanoseconds;
+  return TimeInterval{*time, duration < kHourNanoseconds ? 0 : duration};
 }
 
 std::optional<TimeInterval> try_convert_to_calendar(const TimeInterval& time) {

@@ -66,7 +66,8 @@ std::optional<Nanoseconds> find_format_period(const std::string& format) {
   const auto time = try_parse_formatted_time(format, {text.data(), size});
   if (time == kSampleDay) return 24h;
   if (time == kSampleDay + 13h) return 1h;
-  if (time == kSampleDay + 13h + 14min || time == kSampleDay + 13h + 14min + 15s) return 0h;
+  if (time == kSampleDay + 13h + 14min) return 1min;
+  if (time == kSampleDay + 13h + 14min + 15s) return 0h;
   return std::nullopt;
 }
 
@@ -93,12 +94,20 @@ void validate_time_format(const std::string& format) {
   }
 }
 
+int64_t get_format_period_seconds(const std::string& format) {
+  return find_format_period(format).value_or(Nanoseconds(0)) / std::chrono::seconds(1);
+}
+
 TimeParser::TimeParser(const std::string& format) : format_(format) {
   if (!format.empty()) period_nanoseconds_ = find_format_period(format).value_or(Nanoseconds(0)).count();
 }
 
 std::optional<TimeInterval> TimeParser::try_parse_interval(std::string_view text) const {
-  if (format_.empty()) return try_parse_time_interval(text);
+  if (format_.empty()) {
+    const auto time = try_parse_time(text);
+    if (!time) return std::nullopt;
+    return TimeInterval{*time, time->is_iso_8601 ? get_time_period_seconds(text) * 1e9L : 0};
+  }
   const auto time = try_parse_formatted_time(format_, std::string(text));
   if (!time) return std::nullopt;
   return TimeInterval{{true, static_cast<long double>(time->count())}, period_nanoseconds_};

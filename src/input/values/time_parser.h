@@ -13,6 +13,9 @@ namespace roundtrip {
 // Throws kInvalidInput unless `format` reads at least a whole date, and needs no names of time zones.
 void validate_time_format(const std::string& format);
 
+// As get_time_period_seconds, for every time in `format`, which is valid.
+int64_t get_format_period_seconds(const std::string& format);
+
 class TimeParser {
  public:
   // `format` is valid, or empty for ISO 8601 times and numbers. Besides the fields of strptime it may have
@@ -37,7 +40,7 @@ class TimeParser {
   std::optional<TransferTime> try_parse_other_time(std::string_view text) const;
 
   std::string format_;
-  long double period_nanoseconds_ = 0;  // of a value in `format_`; 0 if it has minutes
+  long double period_nanoseconds_ = 0;  // of a value in `format_`; 0 if it has seconds
 };
 
 }  // namespace roundtrip

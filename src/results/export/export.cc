@@ -211,14 +211,14 @@ ExportedFile export_blocks(BlockSource source, const CycleTextOptions& options, 
 
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
                            ExportFormat format, ExportFile& file, BlockSubset subset,
-                           std::optional<ExactTime> closed_since) {
+                           std::optional<ClosedSince> closed_since) {
   return export_blocks({blobs, segments, subset, WitnessFilter(closed_since)}, {.max_length = max_length},
                        format, file);
 }
 
 ExportedFile export_transfers(BlobSource& blobs, std::span<const BlobRef> segments, bool has_currency,
                               ExportFormat format, ExportFile& file, BlockSubset subset,
-                              std::optional<ExactTime> closed_since) {
+                              std::optional<ClosedSince> closed_since) {
   return export_blocks({blobs, segments, subset, WitnessFilter(closed_since)},
                        {.lists_transfers = true, .has_currency = has_currency}, format, file);
 }

@@ -22,12 +22,12 @@ struct ExportedFile {
 // cycle's length). Only `subset` of each segment is exported.
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
                            ExportFormat format, ExportFile& file, BlockSubset subset = {},
-                           std::optional<ExactTime> closed_since = std::nullopt);
+                           std::optional<ClosedSince> closed_since = std::nullopt);
 
 // The columns of results/witness/transfer_rows.h. `segments` are those of a time-ordered job.
 ExportedFile export_transfers(BlobSource& blobs, std::span<const BlobRef> segments, bool has_currency,
                               ExportFormat format, ExportFile& file, BlockSubset subset = {},
-                              std::optional<ExactTime> closed_since = std::nullopt);
+                              std::optional<ClosedSince> closed_since = std::nullopt);
 
 // Columns: `account`, `component` (strings) and `component_size` (int64).
 ExportedFile export_components(BlobSource& blobs, std::span<const BlobRef> shards, ExportFormat format,

@@ -1,7 +1,5 @@
 #include "results/witness/witness_filter.h"
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "graph/transfers/transfer_details.h"
 #include "results/witness/witness_block.h"
@@ -10,30 +8,31 @@ namespace roundtrip {
 namespace {
 
 constexpr int64_t kDaySeconds = 86400;
-constexpr int kDateDigitCountMax = 8;
 
-// `text` is a calendar time at midnight, in ISO 8601 or in the job's --time-format.
-bool is_date_only(std::string_view text) {
-  const auto is_digit = [](char character) { return character >= '0' && character <= '9'; };
-  return text.find(':') == text.npos && std::ranges::count_if(text, is_digit) <= kDateDigitCountMax;
+std::string_view get_period_name(int64_t period_seconds) {
+  if (period_seconds == kDaySeconds) return "day";
+  return period_seconds == 3600 ? "hour" : "minute";
 }
 
 }  // namespace
 
-bool is_closed_since(const WitnessHop& last_hop, ExactTime closed_since) {
+bool is_closed_since(const WitnessHop& last_hop, const ClosedSince& closed_since) {
   const ExactTime time = last_hop.time;
-  if (time >= closed_since) return true;
-  if (time.whole % kDaySeconds != 0 || !has_calendar_time(last_hop.details) ||
-      closed_since.whole >= time.whole + kDaySeconds)
+  if (time >= closed_since.time) return true;
+  if (time.whole % 60 != 0 || !has_calendar_time(last_hop.details) ||
+      closed_since.time.whole >= time.whole + kDaySeconds)
     return false;
   TransferDetails details;
   decode_transfer_details(last_hop.details, time, details);
-  if (!is_date_only(details.time)) return false;
-  throw Error(
-      ErrorCode::kInvalidInput,
-      "--closed-since is inside the day {:?}, and the last transfer of a cycle has only that date; pass "
-      "the start of a day in UTC",
-      details.time);
+  // --time-format does not apply to Parquet dates and timestamps, which have the usual spelling.
+  const int64_t period_seconds = closed_since.format_period_seconds && !has_usual_iso_time(last_hop.details)
+                                     ? *closed_since.format_period_seconds
+                                     : get_time_period_seconds(details.time);
+  if (closed_since.time.whole >= time.whole + period_seconds) return false;
+  throw Error(ErrorCode::kInvalidInput,
+              "--closed-since is inside the {0} {1:?}, and the last transfer of a cycle has no more precise "
+              "time; pass the start of that {0} or of the next, in UTC or with an offset",
+              get_period_name(period_seconds), details.time);
 }
 
 bool WitnessFilter::filter_block(ByteSpan block, const BlockVisitor& visit) {

@@ -11,14 +11,20 @@ namespace roundtrip {
 
 struct WitnessHop;
 
-// Whether the last hop of a witness is at `closed_since` or later. Throws kInvalidInput if that hop has only
-// a date, and `closed_since` is inside that day.
-bool is_closed_since(const WitnessHop& last_hop, ExactTime closed_since);
+struct ClosedSince {
+  ExactTime time;
+  // The period that a time in the job's --time-format stands for. Absent if the job has no such format.
+  std::optional<int64_t> format_period_seconds = std::nullopt;
+};
+
+// Whether the last hop of a witness is at `closed_since` or later. Throws kInvalidInput if the time of that
+// hop names only a day, an hour or a minute, and `closed_since` is inside that period.
+bool is_closed_since(const WitnessHop& last_hop, const ClosedSince& closed_since);
 
 class WitnessFilter {
  public:
   // Without `closed_since`, blocks of any kind pass unchanged, and none is counted.
-  explicit WitnessFilter(std::optional<ExactTime> closed_since = std::nullopt)
+  explicit WitnessFilter(std::optional<ClosedSince> closed_since = std::nullopt)
       : closed_since_(closed_since) {}
 
   // Calls `visit` with the cycles of `block` whose witness ends at `closed_since` or later, unless there is
@@ -29,7 +35,7 @@ class WitnessFilter {
   const CycleTotals& get_skipped_totals() const { return skipped_totals_; }
 
  private:
-  std::optional<ExactTime> closed_since_;
+  std::optional<ClosedSince> closed_since_;
   CycleTotals skipped_totals_;
 };
 

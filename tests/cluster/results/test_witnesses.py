@@ -12,7 +12,6 @@ from tests.cluster.files import read_export
 from tests.cluster.jobs import JobRunner, create_job_name
 from tests.harness.client import parse_csv, parse_cycles
 from tests.harness.cluster import LocalCluster
-from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 from tests.harness.oracle import check_fields
 from tests.harness.s3_server import BUCKET, start_s3_server
 
@@ -26,7 +25,7 @@ old-2,"a,b",7,2026-01-01T11:00:00Z,5,EUR
 old-3,7,z,2026-01-01T12:00:00Z,5,EUR
 007,z,"a,b",2026-01-05T10:00:00.000000001Z,13.00,EUR
 "say ""x\"\"\","a,b",7,2026-01-05 11:00:00.000000002+01:00,117.0,SEK
-9,7,z,2026/1/5 10:30,1.17e1,EUR
+9,7,z,2026/1/5 10:30:00,1.17e1,EUR
 10,p,q,2026-01-02T12:00:00Z,5,EUR
 11,q,r,2026-01-02T11:00:00Z,5,EUR
 12,r,p,2026-01-02T10:00:00Z,5,EUR
@@ -36,7 +35,7 @@ HEADER = ["cycle_id", "hop", "transfer_id", "source", "target", "time", "amount"
 RING = [
     ["1", "007", "z", "a,b", "2026-01-05T10:00:00.000000001Z", "13.00", "EUR"],
     ["2", 'say "x"', "a,b", "7", "2026-01-05 11:00:00.000000002+01:00", "117.0", "SEK"],
-    ["3", "9", "7", "z", "2026/1/5 10:30", "1.17e1", "EUR"],
+    ["3", "9", "7", "z", "2026/1/5 10:30:00", "1.17e1", "EUR"],
 ]
 SELF_TRANSFER = [["1", "13", "s", "s", "2026-01-03T00:00:00.5Z", "1", "EUR"]]
 RING_CYCLE, SELF_CYCLE = ("7", "z", "a,b"), ("s",)
@@ -291,16 +290,27 @@ def test_closed_since_inside_a_date_is_refused(jobs, tmp_path, time, options, is
     assert (tmp_path / "out/_SUCCESS").exists()
 
 
-@mark_known_symptom("a stored time does not say how precise it is")
 @pytest.mark.parametrize(
-    ("time", "options"), [("2026-01-05T12", {}), ("2026-01-05 +0100", {"time_format": "%Y-%m-%d %z"})]
+    ("time", "time_format", "period", "start", "end"),
+    [
+        ("2026-01-05T12", None, "hour", "2026-01-05T12:00Z", "2026-01-05T13:00Z"),
+        ("2026-01-05T17+05:30", None, "hour", "2026-01-05T11:30Z", "2026-01-05T12:30Z"),
+        ("2026-01-05T12:10", None, "minute", "2026-01-05T12:10Z", "2026-01-05T12:11Z"),
+        ("2026-01-05 +0100", "%Y-%m-%d %z", "day", "2026-01-04T23:00Z", "2026-01-05T23:00Z"),
+        ("26010512", "%y%m%d%H", "hour", "2026-01-05T12:00Z", "2026-01-05T13:00Z"),
+    ],
 )
-def test_closed_since_inside_an_hour_or_a_zoned_date_is_refused(jobs, tmp_path, time, options):
+def test_closed_since_inside_an_hour_or_a_zoned_date_is_refused(
+    jobs, tmp_path, time, time_format, period, start, end
+):
     (tmp_path / "loops.csv").write_text(f"src,dst,time\na,a,{time}\n")
+    options = {"time_format": time_format} if time_format else {}
     job = jobs.run_job(tmp_path / "loops.csv", time_ordered=True, allow_equal_times=True, **options)["job"]
-    result = jobs.client.run("cycles", job, "--closed-since", "2026-01-05T12:30Z", expected_exit_code=None)
-    check_no_symptom(result.exit_code == 0 and not parse_cycles(result.stdout), result.stdout)
-    assert result.exit_code == 2
+    for command in [("cycles", job), ("accounts", job), ("export", job, tmp_path / "out")]:
+        result = jobs.client.run(*command, "--closed-since", "2026-01-05T12:10:30Z", expected_exit_code=2)
+        assert f"inside the {period}" in result.stderr, command
+    for bound, expected in [(start, [("a",)]), (end, [])]:
+        assert parse_cycles(jobs.client.run("cycles", job, "--closed-since", bound).stdout) == expected
 
 
 def test_run_exports_the_recent_cycles(program, tmp_path):

@@ -119,6 +119,21 @@ TEST_F(TransferValuesTest, ReadsTimesInTheStatedFormat) {
   expect_refusal(text, "inside the period", "since: '2026-01-14T12:00' time_format: '%b %d, %Y'");
 }
 
+TEST_F(TransferValuesTest, RefusesABoundInsideTheHourOrTheMinuteOfARow) {
+  const auto make_text = [](const std::string& time) { return "src,dst,time\n1,2," + time + "\n"; };
+  for (const char* time : {"2026-01-05T13+01:00", "2026/1/5 7-05:00", "2026-01-05T12:00",
+                           "2026-01-05T13:00+01:00", "2026/1/5 12:00 UTC"}) {
+    SCOPED_TRACE(time);
+    expect_refusal(make_text(time), "inside the period", "since: '2026-01-05T12:00:30Z'");
+    expect_refusal(make_text(time), "inside the period", "until: '2026-01-05T12:00:30Z'");
+    expect_edges(make_text(time), "1>2", "since: '2026-01-05T12:00Z' until: '2026-01-05T12:59:59Z'");
+  }
+  expect_refusal(make_text("05.01.2026 12.00"), "inside the period",
+                 "since: '2026-01-05T12:00:30Z' time_format: '%d.%m.%Y %H.%M'");
+  expect_edges(make_text("2026-01-05T12:00"), "1>2", "until: '2026-01-05T12:00:59Z'");
+  expect_edges(make_text("2026-01-05T13:00:00+01:00"), "1>2", "until: '2026-01-05T12:00:30Z'");
+}
+
 TEST_F(TransferValuesTest, RefusesMalformedOptions) {
   for (const char* options :
        {"time_format: '%H:%M'", "time_format: 'dd/MM/yyyy'", "time_format: '%d/%m/%Y %I:%M'",

@@ -101,7 +101,7 @@ TEST(WitnessBlockTest, FilterKeepsTheCyclesThatEndAtTheBoundOrLater) {
       {{4}, {1, 0, 1}}, {{4, 1}, {0, 0, 1}}, {{30}, {0, 0, 1}}, {{31}, {}}};
   const Buffer block = make_sample_block();
   for (const auto& [closed_since, expected_counts] : cases) {
-    WitnessFilter filter(closed_since);
+    WitnessFilter filter(ClosedSince{closed_since});
     CycleTotals totals;
     filter.filter_block(block, [&](ByteSpan kept_block) {
       totals = BlockReader(kept_block).compute_totals();
