@@ -15,7 +15,10 @@ After a complete export, and after an overwrite killed at each of nine points, t
 ## Leads
 
 - `repair.cc` does not put blobs without a staying copy first. At a load average near 1,000 one drain timed out with about 30 ranges uncopied.
-- `term` has no election ID, so a restored snapshot could reuse an epoch and an inherited run's blob IDs.
+- The file `term` has no election ID, so an epoch recurs if all nodes restart and a seed's directory is restored from the epoch before.
+  That happened in 12 of 12 runs with an open ingest or partition run. Every answer was right, and no write met other contents under its blob ID.
+  By the code, a holder refuses such a write, and a read checks the committed checksum. Untested: an old copy with other contents on another
+  node would count as a copy, because inventories list only IDs.
 - A token request that is delayed across a restore meets a version that has gone backward.
 - The SDK's credential providers have their own HTTP clients, which were not tested with an error that has no XML element.
 - `resume` during a stall for the metadata's disk space also turns off the disk projection.
