@@ -306,7 +306,7 @@ void ClientRequestHandler::resume_job(Job& job, const JobVersion& version) {
   const bool has_same_state = job.record.state_sequence() <= version.state_sequence;
   const bool should_queue = has_same_state && (state == JOB_FAILED || state == JOB_CANCELLED);
   if (!should_queue && !is_latest_command(job, version)) return;
-  if (has_same_state && job.stall && job.stall->code == ErrorCode::kDiskFull)
+  if (has_same_state && job.stall && job.stall->is_disk_projection)
     job.record.set_ignores_disk_projection(true);
   if (!should_queue) return context_.jobs.commit_command(job);
   // The input may have been corrected.

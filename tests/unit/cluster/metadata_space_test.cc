@@ -64,6 +64,19 @@ TEST_F(MetadataSpaceTest, JobStallsInEveryPhaseUntilAMajorityHasSpace) {
   job.expect_exact_completion();
 }
 
+TEST_F(MetadataSpaceTest, ResumeDuringTheStallKeepsTheDiskProjection) {
+  cluster.segment_bytes_per_cycle = 1'000'000;
+  cluster.available_disk_bytes = 100'000'000;
+  set_spare_bytes({-1, -1, -1});
+  job.call_action(ACTION_SUBMIT);
+  expect_stall("the metadata needs");
+  job.call_action(ACTION_RESUME);
+  set_spare_bytes({kAmpleBytes, kAmpleBytes, kAmpleBytes});
+  expect_stall("are projected to take");
+  job.call_action(ACTION_RESUME);
+  job.expect_exact_completion();
+}
+
 TEST_F(MetadataSpaceTest, SeedThatIsDownIsNoPartOfTheMajority) {
   seeds[0]->is_dead = true;
   set_spare_bytes({kAmpleBytes, kAmpleBytes, -1});

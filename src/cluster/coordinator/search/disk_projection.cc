@@ -51,11 +51,13 @@ std::optional<Stall> DiskProjection::check_forecast(const Membership& membership
         std::min(written_bytes / 2, kConfirmationShareMax * static_cast<double>(available_bytes));
   }
   if (written_bytes < *confirmation_bytes_) return std::nullopt;
-  return Stall{ErrorCode::kDiskFull,
-               fmt::format("the remaining cycles are projected to take at least {} MiB, but the disks have "
-                           "{} MiB free; delete old jobs, add nodes, or resume the job to continue "
-                           "regardless",
-                           remaining_bytes / kMebibyte, available_bytes / kMebibyte)};
+  return Stall{
+      .code = ErrorCode::kDiskFull,
+      .reason = fmt::format("the remaining cycles are projected to take at least {} MiB, but the disks have "
+                            "{} MiB free; delete old jobs, add nodes, or resume the job to continue "
+                            "regardless",
+                            remaining_bytes / kMebibyte, available_bytes / kMebibyte),
+      .is_disk_projection = true};
 }
 
 }  // namespace roundtrip

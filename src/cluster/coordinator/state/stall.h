@@ -16,6 +16,7 @@ struct Stall {
   std::string reason;
   std::set<uint32_t> missing_partitions;
   std::set<std::string> missing_nodes;
+  bool is_disk_projection = false;  // which `resume` overrides
 };
 
 // A stall that names the nodes that are down.
