@@ -346,6 +346,19 @@ TEST_F(BlobStoreTest, EndOfAnAttemptFreesOnlyItsUnfinishedCopies) {
   EXPECT_TRUE(has_intact_copy(*nodes[1].local, finished));
 }
 
+// A repaired blob has the ID of an attempt that has ended.
+TEST_F(BlobStoreTest, StalledRepairIsNoIdleUpload) {
+  const BlobRef blob = write_blob(kLargeBytes, {0, 1});
+  BlobStore& store = *nodes[2].store;
+  nodes[2].disk.pause_at_sync();
+  auto repair = std::async(std::launch::async, [&] { store.copy_blob(blob); });
+  nodes[2].disk.wait_until_blocked();
+  EXPECT_THAT(store.list_idle_attempts({}), IsEmpty());
+  nodes[2].disk.set_paused(false);
+  repair.get();
+  EXPECT_TRUE(has_intact_copy(*nodes[2].local, blob));
+}
+
 TEST_F(BlobStoreTest, RepeatedPartsAreHarmless) {
   const BlobRef blob = make_blob_ref("job/a/x", 200);
   const std::string contents = make_contents(blob.id(), 200);
