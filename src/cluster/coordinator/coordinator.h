@@ -53,7 +53,7 @@ class Coordinator {
   JobArchiver archiver_{context_, repairer_};
   SurplusRemover surplus_{context_};
   ArchiveAuditor auditor_{context_, loader_, repairer_, surplus_};
-  DrainTracker drains_{context_, auditor_};
+  DrainTracker drains_{context_, loader_, auditor_};
   ManifestImporter importer_{context_, runner_};
   WitnessQuorum witnesses_{context_, importer_};
   CompletionRegistry completions_{context_, witnesses_.get_log()};

@@ -61,6 +61,28 @@ TEST_F(ContainerHostsTest, JobsRunOnOneHostAndAreCopiedWhenTheOtherReturns) {
   EXPECT_EQ(std::ranges::count_if(list_copies(cluster), is_segment_on_one_host), 0);
 }
 
+TEST_F(ContainerHostsTest, DrainWaitsForCopiesOnTwoHosts) {
+  set_machine_keys(/*are_clones=*/false);
+  cluster.get_node(kOtherHostNode).is_dead = true;
+  cluster.run_for(20);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  cluster.run_for(10);
+  SimulatedNode& other_host_node = cluster.get_node(kOtherHostNode);
+  cluster.restart_node(kOtherHostNode);
+  other_host_node.copy_delay_seconds = 1;
+  cluster.run_for(1);
+  SimulatedNode& leaving_node = cluster.get_nodes().begin()->second;
+  const auto leaving_blobs = leaving_node.blobs;
+  leaving_node.is_draining = true;
+  ASSERT_TRUE(cluster.run_until([&] { return leaving_node.is_dead; }));
+  const auto is_segment_on_one_host = [&](const auto& entry) {
+    return entry.first.find("segment") != std::string::npos && !other_host_node.blobs.contains(entry.first);
+  };
+  EXPECT_EQ(std::ranges::count_if(leaving_blobs, is_segment_on_one_host), 0);
+}
+
 TEST_F(ContainerHostsTest, ClonedVirtualMachinesRemainSeparate) {
   set_machine_keys(/*are_clones=*/true);
   run_jobs();

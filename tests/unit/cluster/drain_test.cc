@@ -1,6 +1,7 @@
 // The coordinator when nodes have received SIGTERM.
 #include <gmock/gmock.h>
 
+#include "cluster/inventory_group.h"
 #include "unit/cluster/loss_fixture.h"
 
 namespace roundtrip {
@@ -88,6 +89,83 @@ TEST_F(DrainTest, ContinuesUnderANewCoordinator) {
   cluster.replace_coordinator();
   drain_nodes(addresses);
   job.expect_exact_results();
+}
+
+TEST_F(DrainTest, CopiesTheBlobsWithoutAStayingCopyFirst) {
+  job.spec.set_range_count(256);
+  reach_phase(PHASE_DONE);
+  cluster.run_for(10);
+  const std::set<std::string> addresses = list_addresses(0, 6);
+  std::set<std::string> endangered_ids;
+  for (const auto& [id, holders] : list_copies(cluster)) {
+    if (std::ranges::includes(addresses, holders)) endangered_ids.insert(id);
+  }
+  ASSERT_GT(endangered_ids.size(), 32);
+  // The two nodes that stay need half of the timeout for these blobs, with two copies at a time on each.
+  const double timeout_seconds = kDefaultDrainTimeout.count();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    node.copy_delay_seconds = 2 * timeout_seconds / static_cast<double>(endangered_ids.size());
+    node.is_draining = addresses.contains(address);
+  }
+  cluster.run_for(timeout_seconds);
+  for (const auto& [id, holders] : list_copies(cluster)) {
+    if (!std::ranges::includes(addresses, holders)) endangered_ids.erase(id);
+  }
+  EXPECT_EQ(endangered_ids.size(), 0);
+}
+
+class DamagedCopyDrainTest : public DrainTest {
+ protected:
+  void expect_intact_copies_after_drain() {
+    auto& [leaving_address, leaving_node] = *cluster.get_nodes().begin();
+    const auto leaving_blobs = leaving_node.blobs;
+    ASSERT_FALSE(leaving_blobs.empty());
+    for (auto& [address, node] : cluster.get_nodes()) {
+      for (const auto& [id, starts] : leaving_blobs) {
+        // The loader needs an intact manifest.
+        if (address != leaving_address && node.blobs.contains(id) && !is_manifest_id(id))
+          node.damaged_ids.insert(id);
+      }
+    }
+    drain_nodes({leaving_address});
+    for (const auto& [id, starts] : leaving_blobs) {
+      const auto has_intact_copy = [&](const auto& entry) {
+        return !entry.second.is_dead && entry.second.blobs.contains(id) &&
+               !entry.second.damaged_ids.contains(id);
+      };
+      ASSERT_GE(std::ranges::count_if(cluster.get_nodes(), has_intact_copy), 2) << id;
+    }
+  }
+};
+
+TEST_F(DamagedCopyDrainTest, HolderOfTheOnlyIntactCopiesStaysUntilTwoOthersAreIntact) {
+  reach_phase(PHASE_DONE);
+  cluster.run_for(10);
+  expect_intact_copies_after_drain();
+}
+
+TEST_F(DamagedCopyDrainTest, CoversArchivedJobsThatAreNotLoaded) {
+  reach_phase(PHASE_DONE);
+  JobClient later(cluster, "later");
+  later.call_action(ACTION_SUBMIT);
+  later.expect_exact_completion();
+  cluster.run_for(200);
+  ASSERT_THAT(job.fetch_status().partitions(), testing::IsEmpty());
+  expect_intact_copies_after_drain();
+}
+
+TEST_F(DrainTest, EachDrainVerifiesTheCopiesAgain) {
+  reach_phase(PHASE_DONE);
+  const std::string address = cluster.get_nodes().begin()->first;
+  for (int round = 0; round < 2; ++round) {
+    cluster.run_for(10);
+    cluster.sent_commands.clear();
+    drain_nodes({address});
+    EXPECT_TRUE(std::ranges::any_of(cluster.sent_commands,
+                                    [](const auto& sent) { return sent.second.verifies_copy(); }));
+    cluster.get_node(address).is_draining = false;
+    cluster.restart_node(address);
+  }
 }
 
 class UncommittedDrainTest : public DrainTest {

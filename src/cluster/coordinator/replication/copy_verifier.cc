@@ -12,9 +12,12 @@ constexpr double kOverdueSeconds = 60;
 constexpr double kRetrySeconds = 10;
 constexpr size_t kQueuedCountMax = 10000;
 
-bool is_being_removed(const Member& member) { return member.is_up && member.record.is_decommissioned(); }
-
 }  // namespace
+
+bool CopyVerifier::is_being_removed(const Member& member) const {
+  return member.is_up &&
+         (reason_ == LeaveReason::kDrain ? member.is_draining : member.record.is_decommissioned());
+}
 
 void CopyVerifier::reset_verifications() {
   for (auto& [node, verifications] : verifications_by_node_) {

@@ -1,4 +1,4 @@
-// Has the other holders of a decommissioned node's blobs read their copies while that node still runs. An
+// Has the other holders of a leaving node's blobs read their copies while that node still runs. An
 // inventory lists a copy that was damaged since the last scrub, so the node may have the only intact one.
 #pragma once
 
@@ -14,13 +14,17 @@ namespace roundtrip {
 
 class CopyVerifier {
  public:
-  explicit CopyVerifier(CoordinatorContext& context) : context_(context) {}
+  // Selects the nodes whose blobs are verified.
+  enum class LeaveReason { kDecommissioning, kDrain };
+
+  explicit CopyVerifier(CoordinatorContext& context, LeaveReason reason = LeaveReason::kDecommissioning)
+      : context_(context), reason_(reason) {}
 
   // Forgets the verifications so far, which may be older than a damage.
   void reset_verifications();
   // Precedes the calls of check_blob for all committed blobs.
   void start_scan();
-  // Returns the decommissioned holders that must keep running for this blob, and queues what they wait for.
+  // Returns the leaving holders that must keep running for this blob, and queues what they wait for.
   std::vector<NodeIndex> check_blob(const std::string& id, const CatalogEntry& entry);
   void start_verifications();
 
@@ -33,10 +37,12 @@ class CopyVerifier {
     std::set<std::string> verified_ids;
   };
 
+  bool is_being_removed(const Member& member) const;
   bool can_start_verification(const NodeVerifications& verifications) const;
   void start_verification(NodeIndex node, const std::string& id);
 
   CoordinatorContext& context_;
+  const LeaveReason reason_;
   std::map<NodeIndex, NodeVerifications> verifications_by_node_;
   bool has_leaving_node_ = false;
 };

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/catch_error.h"
+#include "storage/blob_id.h"
+
 namespace roundtrip {
 namespace {
 
@@ -11,6 +14,12 @@ constexpr double kScanSeconds = 0.05;
 constexpr size_t kStayingCopyCountMin = 2;
 
 bool is_staying(const Member& member) { return member.is_up && !member.is_leaving(); }
+
+size_t count_failure_domains(const ReplicationPolicy& policy, const std::vector<NodeIndex>& nodes) {
+  std::set<std::string_view> domains;
+  for (const NodeIndex node : nodes) domains.insert(policy.get_domain(node));
+  return domains.size();
+}
 
 }  // namespace
 
@@ -29,48 +38,71 @@ void DrainTracker::check_draining_nodes() {
   std::erase_if(start_time_by_node_, [this](const auto& entry) {
     return !context_.membership[entry.first].is_up && !context_.membership.has_recent_heartbeat(entry.first);
   });
-  if (!start_time_by_node_.empty() && scan_limiter_.is_due(kScanSeconds))
-    scan_limiter_.run_scan([this] { find_drained_nodes(); });
-}
-
-size_t DrainTracker::count_failure_domains(const std::vector<NodeIndex>& nodes) const {
-  if (!has_several_machines_) return nodes.size();
-  std::set<std::string_view> machines;
-  for (const NodeIndex node : nodes) machines.insert(context_.membership[node].get_info().machine());
-  return machines.size();
+  if (start_time_by_node_.empty()) {
+    waiting_nodes_by_job_.clear();
+    return verifier_.reset_verifications();
+  }
+  if (scan_limiter_.is_due(kScanSeconds)) scan_limiter_.run_scan([this] { find_drained_nodes(); });
+  // The reads would slow the copies that matter most.
+  if (!has_blob_without_staying_copy_) verifier_.start_verifications();
 }
 
 void DrainTracker::find_drained_nodes() {
   const Membership& membership = context_.membership;
-  has_several_machines_ = membership.has_several_machines();
+  const ReplicationPolicy policy(membership, context_.copy_count, membership.list_usable_nodes());
   scanned_shortage_version_ = context_.catalog.get_shortage_version();
+  verifier_.start_scan();
+  has_blob_without_staying_copy_ = false;
   drained_nodes_.clear();
   for (const auto& [node, start_time] : start_time_by_node_) drained_nodes_.insert(node);
   std::vector<NodeIndex> staying_nodes;
   for (NodeIndex node = 0; node < membership.size(); ++node) {
     if (is_staying(membership[node])) staying_nodes.push_back(node);
   }
-  const size_t required_count = std::min(kStayingCopyCountMin, count_failure_domains(staying_nodes));
+  const size_t required_count = std::min(kStayingCopyCountMin, count_failure_domains(policy, staying_nodes));
   if (required_count == 0) return;
 
   for (const NodeIndex node : context_.draining_sync_sources) drained_nodes_.erase(node);
   // The catalog lacks the blobs of the jobs that are not loaded.
-  for (const NodeIndex node : auditor_.compute_shortage().undrained_nodes) drained_nodes_.erase(node);
+  const std::set<NodeIndex> unaudited_nodes = auditor_.compute_shortage().undrained_nodes;
+  for (const NodeIndex node : unaudited_nodes) drained_nodes_.erase(node);
+  std::erase_if(waiting_nodes_by_job_, [this](const auto& entry) {
+    const Job* job = context_.jobs.find_job_by_id(entry.first);
+    return job == nullptr || job->is_loaded;
+  });
   for (const auto& [id, entry] : context_.catalog.get_entries()) {
-    if (drained_nodes_.empty()) return;
-    if (entry.kind == BlobKind::kUncommitted) continue;
-    for (const CatalogEntry::Copy& draining_copy : entry.copies) {
-      if (!drained_nodes_.contains(draining_copy.node)) continue;
-      // A holder that has not reported since may have failed, or have received the same signal.
-      std::vector<NodeIndex> holders;
-      for (const CatalogEntry::Copy& copy : entry.copies) {
-        const Member& holder = membership[copy.node];
-        if (is_staying(holder) && !copy.is_being_deleted &&
-            holder.heartbeat_time > start_time_by_node_.at(draining_copy.node))
-          holders.push_back(copy.node);
-      }
-      if (count_failure_domains(holders) < required_count) drained_nodes_.erase(draining_copy.node);
+    if (entry.kind != BlobKind::kUncommitted) scan_blob(id, entry, policy, required_count);
+  }
+  for (const auto& [job_id, nodes] : waiting_nodes_by_job_) {
+    for (const NodeIndex node : nodes) drained_nodes_.erase(node);
+    // The audits find the missing copies, so their jobs take precedence for the loader's memory.
+    if (Job* job = context_.jobs.find_job_by_id(job_id); job != nullptr && unaudited_nodes.empty())
+      catch_error([&] { loader_.request_job(*job); });
+  }
+}
+
+void DrainTracker::scan_blob(const std::string& id, const CatalogEntry& entry,
+                             const ReplicationPolicy& policy, size_t required_count) {
+  const Membership& membership = context_.membership;
+  const auto is_draining = [&](const CatalogEntry::Copy& copy) { return membership[copy.node].is_draining; };
+  if (std::ranges::none_of(entry.copies, is_draining)) return;
+  for (const NodeIndex node : verifier_.check_blob(id, entry))
+    waiting_nodes_by_job_[std::string(get_job_prefix(id))].insert(node);
+  const auto is_staying_copy = [&](const CatalogEntry::Copy& copy) {
+    return is_staying(membership[copy.node]) && !copy.is_being_deleted;
+  };
+  for (const CatalogEntry::Copy& draining_copy : entry.copies) {
+    if (membership[draining_copy.node].is_up && std::ranges::none_of(entry.copies, is_staying_copy))
+      has_blob_without_staying_copy_ = true;
+    if (!drained_nodes_.contains(draining_copy.node)) continue;
+    // A holder that has not reported since may have failed, or have received the same signal.
+    std::vector<NodeIndex> holders;
+    for (const CatalogEntry::Copy& copy : entry.copies) {
+      if (is_staying_copy(copy) &&
+          membership[copy.node].heartbeat_time > start_time_by_node_.at(draining_copy.node))
+        holders.push_back(copy.node);
     }
+    if (count_failure_domains(policy, holders) < required_count) drained_nodes_.erase(draining_copy.node);
   }
 }
 

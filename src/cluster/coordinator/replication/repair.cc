@@ -35,6 +35,35 @@ constexpr size_t kOverdueCopiesPerTargetMax = 4;
 // heartbeat intervals.
 constexpr double kLossConfirmationIntervals = 4;
 
+// Whether the blob may be lost at the end of a drain, because no node that stays has a copy.
+bool depends_on_drain(const Membership& membership, const CatalogEntry& entry) {
+  bool has_draining_holder = false;
+  for (const CatalogEntry::Copy& copy : entry.copies) {
+    const Member& member = membership[copy.node];
+    if (member.is_up && !member.is_leaving()) return false;
+    has_draining_holder |= member.is_up && member.is_draining;
+  }
+  return has_draining_holder;
+}
+
+// The end of the prefix of `ids` whose blobs depend on a drain. A blob that has changed since the scan may
+// make it inexact, which std::partition_point does not allow.
+std::deque<std::string>::iterator find_drain_prefix_end(const CoordinatorContext& context,
+                                                        std::deque<std::string>& ids) {
+  const auto& entries = context.catalog.get_entries();
+  auto begin = ids.begin();
+  for (auto end = ids.end(); begin != end;) {
+    const auto middle = begin + (end - begin) / 2;
+    const auto entry = entries.find(*middle);
+    if (entry != entries.end() && depends_on_drain(context.membership, entry->second)) {
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return begin;
+}
+
 }  // namespace
 
 void Repairer::repair_blobs() {
@@ -253,7 +282,13 @@ void Repairer::scan_blob(const std::string& id, const CatalogEntry& entry, Scan&
   }
   ++shortage.pending_count;
   std::deque<std::string>& ids = (is_urgent ? urgent_queue_ : top_up_queue_).ids;
-  if (!is_copying && ids.size() < kQueuedCountMax) ids.push_back(id);
+  if (is_copying) return;
+  if (depends_on_drain(context_.membership, entry)) {
+    ids.push_front(id);
+    if (ids.size() > kQueuedCountMax) ids.pop_back();
+  } else if (ids.size() < kQueuedCountMax) {
+    ids.push_back(id);
+  }
 }
 
 // The catalog lacks the copies that repair gave a node in an earlier epoch until that node lists them, and
@@ -442,6 +477,7 @@ void Repairer::remove_running_copy(const std::string& id, NodeIndex target) {
 
 void Repairer::start_copies(Queue& queue) {
   const auto& entries = context_.catalog.get_entries();
+  std::vector<std::string> waiting_drain_ids;
   for (size_t count = std::min(queue.ids.size(), kSelectionsPerCallMax); count > 0; --count) {
     const auto position = entries.find(queue.ids.front());
     queue.ids.pop_front();
@@ -454,7 +490,11 @@ void Repairer::start_copies(Queue& queue) {
     const std::optional<NodeIndex> target = select_target(id, entry, intact_sources);
     if (sources.empty() || !target) continue;
     if (queue.copy_count_by_target[*target] >= queue.copies_per_target_max) {
-      queue.ids.push_back(id);
+      if (depends_on_drain(context_.membership, entry)) {
+        waiting_drain_ids.push_back(id);
+      } else {
+        queue.ids.push_back(id);
+      }
       continue;
     }
     BlobRef blob;
@@ -464,6 +504,10 @@ void Repairer::start_copies(Queue& queue) {
     for (const NodeIndex node : sources) blob.add_replicas(context_.membership[node].get_address());
     start_copy(blob, *target, has_intact_source, queue);
   }
+  if (waiting_drain_ids.empty()) return;
+  // They stay ahead of the other blobs.
+  queue.ids.insert(find_drain_prefix_end(context_, queue.ids), waiting_drain_ids.begin(),
+                   waiting_drain_ids.end());
 }
 
 void Repairer::start_copy(const BlobRef& blob, NodeIndex target, bool has_intact_source, Queue& queue) {

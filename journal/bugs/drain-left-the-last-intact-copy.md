@@ -1,0 +1,17 @@
+# A drain could end with the last intact copy
+
+**Found by** models that read the code, and one that tested storage under a high load.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With one bit flipped in the other copies of a worker's blobs, it exited 0.4 s after SIGTERM with the only intact ones, and `verify` failed | The drain trusted the inventories, as [decommissioning had](damaged-copy-counted-as-healthy.md) | `DrainTracker` has its own `CopyVerifier`. The same case takes 0.7 s, and leaves two intact copies | `DamagedCopyDrainTest`, `DrainTest.EachDrainVerifiesTheCopiesAgain` |
+| A node exited while the other copies were in containers of one host, although a second host was up | The drain counted by `machine` | It takes the failure domains from `ReplicationPolicy` | `ContainerHostsTest.DrainWaitsForCopiesOnTwoHosts` |
+| A drain that timed out had made second copies of some blobs, and none of others | Repair queued all blobs with fewer than two staying copies in the order of their IDs | Blobs without a staying copy go to the front, and stay there while their target is busy | `DrainTest.CopiesTheBlobsWithoutAStayingCopyFirst` |
+
+Verification must not delay the copies that matter most. It therefore waits while a blob has no staying copy, and keeps an archived job in memory only once all audits have ended.
+That is why it is not part of `Repairer`, whose pending work prolongs an audit.
+
+**Cost.** Each SIGTERM reads twice the node's bytes from the other disks, also for a mere restart, so a node with many blobs uses its whole `--drain-timeout`. So does one whose blob has a hung copy elsewhere.
+While 64 or more blobs without a staying copy wait for their targets, no blob gets its second copy.
+
+**Left.** The order applies only among the jobs in memory: archived jobs are audited in batches. A new coordinator does not verify an archived job whose audit its predecessor has committed.
