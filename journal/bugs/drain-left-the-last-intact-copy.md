@@ -15,3 +15,4 @@ That is why it is not part of `Repairer`, whose pending work prolongs an audit.
 While 64 or more blobs without a staying copy wait for their targets, no blob gets its second copy.
 
 **Left.** The order applies only among the jobs in memory: archived jobs are audited in batches. A new coordinator does not verify an archived job whose audit its predecessor has committed.
+No test has more archived jobs than fit in memory, because that takes minutes. With 45 times the load cost per job, a simulated drain over ten such jobs left two intact copies of every blob.

@@ -14,20 +14,16 @@ After a complete export, and after an overwrite killed at each of nine points, t
 
 ## Leads
 
-- `repair.cc` does not put blobs without a staying copy first. At a load average near 1,000 one drain timed out with about 30 ranges uncopied.
 - The file `term` has no election ID, so an epoch recurs if all nodes restart and a seed's directory is restored from the epoch before.
   That happened in 12 of 12 runs with an open ingest or partition run. Every answer was right, and no write met other contents under its blob ID.
   By the code, a holder refuses such a write, and a read checks the committed checksum. Untested: an old copy with other contents on another
   node would count as a copy, because inventories list only IDs.
 - A token request that is delayed across a restore meets a version that has gone backward.
 - The SDK's credential providers have their own HTTP clients, which were not tested with an error that has no XML element.
-- `resume` during a stall for the metadata's disk space also turns off the disk projection.
 - Imports after a metadata loss, and exports that the client writes, ignore the seeds' disk reserve.
 - A repeated `submit` of a job of an earlier version exits with 2 if its directory has a stray hidden file.
 - `membership.pml` does not model the record of a seed's ID change.
 - Once, a cluster of six nodes did not serve for two minutes after a full restart with one wiped worker. Twenty repetitions passed.
-- A repair upload that is idle for 10 s is discarded, so a very slow link might never finish a repair.
-- A drain after SIGTERM does not wait for the verification of the other copies, and counts the containers of one host as machines.
 - A 403 from S3 counts as bad input if the instance metadata service has never answered.
 - `wait --timeout 1` took 15 s when an outage preceded it.
 - Three overlapped exports exited with 5, where the manual says 2.
