@@ -18,13 +18,17 @@ from tests.faults.schedule import (
     CRASH_POINTS,
     FIRST_OPERATOR_SEED,
     FIRST_TIME_ORDERED_SEED,
+    FIRST_WRITE_BEHIND_SEED,
     IMPORT_CRASH_POINTS,
 )
 from tests.harness.program import get_default_program_path
 
 CAMPAIGN_SEEDS = [
     "0-299",
-    *(f"{first}-{first + 99}" for first in (FIRST_TIME_ORDERED_SEED, FIRST_OPERATOR_SEED)),
+    *(
+        f"{first}-{first + 99}"
+        for first in (FIRST_WRITE_BEHIND_SEED, FIRST_TIME_ORDERED_SEED, FIRST_OPERATOR_SEED)
+    ),
 ]
 
 

@@ -22,6 +22,8 @@ PAUSE_POINT_COUNT = 3
 SINGLE_TARGETS = ("coordinator", "worker", "etcd_member", "partition_holder", "cell_leader")
 GROUP_TARGETS = ("partition_replicas", "etcd_majority")
 STEP_COUNT = 3
+# From this seed on, a search may run ahead of its syncs, which otherwise pace it.
+FIRST_WRITE_BEHIND_SEED = 50_000
 # The schedules from this seed on run time-ordered jobs, which ignore the strategy.
 FIRST_TIME_ORDERED_SEED = 100_000
 # The schedules from this seed on also suspend jobs by priority, change named tokens and restore backups.
@@ -160,7 +162,7 @@ def generate_schedule(seed: int) -> Schedule:
         partition_count=generator.randint(2, 4),
         sync_delay_microseconds=generator.choice((50_000, 100_000)),
         send_delay_microseconds=generator.choice((0, 200, 500)),
-        syncing_attempt_count=seed // 4 % 2,
+        syncing_attempt_count=seed // 4 % 2 if is_time_ordered else int(seed >= FIRST_WRITE_BEHIND_SEED),
         search_memory_limit=small_memory_bytes if seed % 16 == 3 else 0,
         is_time_ordered=is_time_ordered,
     )

@@ -11,6 +11,7 @@ from tests.faults.scenarios import SCENARIOS
 from tests.faults.schedule import (
     FAULT_KINDS,
     FIRST_TIME_ORDERED_SEED,
+    FIRST_WRITE_BEHIND_SEED,
     GROUP_TARGETS,
     SINGLE_TARGETS,
     generate_schedule,
@@ -19,6 +20,7 @@ from tests.harness.program import get_default_program_path
 
 SEEDS = range(len(FAULT_KINDS))
 # Their first faults are in the four phases.
+WRITE_BEHIND_SEEDS = range(FIRST_WRITE_BEHIND_SEED, FIRST_WRITE_BEHIND_SEED + 4)
 TIME_ORDERED_SEEDS = range(FIRST_TIME_ORDERED_SEED, FIRST_TIME_ORDERED_SEED + 4)
 # By descending duration. They start first, so that none of them runs alone at the end.
 LONG_SCENARIO_NAMES = (
@@ -60,6 +62,7 @@ def test_subset_covers_every_fault_kind_target_phase_and_strategy():
         *LONG_SCENARIO_NAMES,
         *(name for name in SCENARIOS if name not in LONG_SCENARIO_NAMES),
         *map(str, SEEDS),
+        *map(str, WRITE_BEHIND_SEEDS),
         *map(str, TIME_ORDERED_SEEDS),
         *(pytest.param(name, marks=pytest.mark.extended) for name in RACK_SCENARIOS),
     ],
