@@ -85,6 +85,24 @@ void ArchiveAuditor::audit_jobs() {
     entry = has_ended ? audit_by_job_.erase(entry) : std::next(entry);
   }
   start_audits(running_cost);
+  reload_recovered_job();
+}
+
+// If destroyed copies reappear, the digest matches again and no audit loads the job. But ResultRecovery
+// clears the stored loss only of a loaded job.
+void ArchiveAuditor::reload_recovered_job() {
+  for (Job* job : context_.jobs.list_jobs()) {
+    const JobRecord& record = job->record;
+    if (!record.has_result_loss() || !record.has_archive() ||
+        record.archive().copy_digest() != compute_copy_digest(*job)) {
+      reloaded_job_ids_.erase(job->get_id());
+      continue;
+    }
+    if (reloaded_job_ids_.contains(job->get_id()) || catch_error([&] { loader_.request_job(*job); }))
+      continue;
+    if (!job->is_loaded) return;
+    reloaded_job_ids_.insert(job->get_id());
+  }
 }
 
 void ArchiveAuditor::start_audits(uint64_t running_cost) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/history/job_loader.h"
@@ -40,6 +41,7 @@ class ArchiveAuditor {
   // The archived jobs whose copies differ from their records, with their present digests.
   std::vector<std::pair<Job*, uint64_t>> list_changed_jobs() const;
   void start_audits(uint64_t running_cost);
+  void reload_recovered_job();
   // Returns true if the job has all of its copies.
   bool advance_audit(Job& job, Audit& audit);
   void postpone_audit(Audit& audit, std::optional<CopyShortage> shortage) const;
@@ -49,6 +51,7 @@ class ArchiveAuditor {
   const Repairer& repairer_;
   const SurplusRemover& surplus_;
   std::map<std::string, Audit> audit_by_job_;
+  std::set<std::string> reloaded_job_ids_;
   double scan_time_ = 0;
   double busy_start_time_ = 0;  // of the next audit, while a job runs
 };
