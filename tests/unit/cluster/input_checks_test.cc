@@ -520,6 +520,34 @@ TEST_F(NodeLocalManifestTest, ResubmissionWithoutSizesAwaitsANodeThatHeldNoFile)
   }
 }
 
+TEST_F(NodeLocalManifestTest, NodeWithADiskFaultIsAwaitedUntilTheDeadTimeout) {
+  views[1] = {.is_empty = true};
+  submit_job(/*has_sizes=*/false);
+  const auto report_disk_fault = [&] {
+    context.membership.record_heartbeat(1, NodeInfo(context.membership[1].get_info()), "Input/output error");
+  };
+  on_listing_request = [&](NodeIndex, const auto&) { report_disk_fault(); };
+  report_disk_fault();
+  InputFreezer freezer(context, *job);
+  ASSERT_FALSE(run_freezer(freezer, 50));
+  EXPECT_TRUE(run_freezer(freezer, 20));
+}
+
+TEST_F(NodeLocalManifestTest, ResubmissionWithoutSizesAwaitsANodeWithADiskFault) {
+  views[1] = {.is_empty = true};
+  submit_job(/*has_sizes=*/false);
+  freeze_job_input();
+  const NodeInfo info = context.membership[1].get_info();
+  context.membership.record_heartbeat(1, info, "Input/output error");
+  EXPECT_NE(resubmit_job(), "");
+  const double end_time = context.get_time_seconds() + 60;
+  poll_until([&] {
+    context.membership.record_heartbeat(1, info, "Input/output error");
+    return context.get_time_seconds() > end_time;
+  });
+  EXPECT_EQ(resubmit_job(), "");
+}
+
 // The next two are expected failures; see docs/known-issues.md.
 TEST_F(InputChecksTest, KnownIssueHungMountPreventsTheWaitForALaggingNode) {
   views[5].is_hung = true;

@@ -897,7 +897,9 @@ TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsOnlyItsOwnNames) {
   for (const char* name : {".tomorrow.csv.Xk3b9Q", "tomorrow.csv.part", ".data.csv.Xk3b9Q", "sized.csv.part"})
     write_file(std::string("in/") + name, kSecondPart);
   EXPECT_EQ(list_path("in").files_size(), 0);
-  for (const std::string name : {".a.csv.Xk3b9Q", "a.csv.4711.tmp", "new_a.csv.part", ".long-na.Xk3b9Q"}) {
+  for (const std::string name :
+       {".a.csv.Xk3b9Q", "a.csv.4711.tmp", "new_a.csv.part", ".long-na.Xk3b9Q", "first.4711.tmp",
+        "first_20260105.part", "tmpk3j2h1x_.tmp", "Unconfirmed 4711.crdownload"}) {
     write_file("in/" + name, kSecondPart);
     EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, name));
     remove_path("in/" + name);

@@ -578,12 +578,12 @@ size_t ListingRound::count_listing_nodes() const {
 
 bool ListingRound::is_recently_down(NodeIndex node) const {
   const Member& member = context_.membership[node];
+  if (member.record.is_decommissioned() || has_answer(node)) return false;
+  if (member.is_up) return down_nodes_.contains(node);
   // A node with a disk fault never stops sending heartbeats.
-  return !member.record.is_decommissioned() && !has_answer(node) && member.disk_fault.empty() &&
-         (member.is_up
-              ? down_nodes_.contains(node)
-              : context_.get_time_seconds() < member.unreachable_time.value_or(member.heartbeat_time) +
-                                                  context_.environment.get_dead_timeout_seconds());
+  const double down_time = member.disk_fault.empty() ? member.unreachable_time.value_or(member.heartbeat_time)
+                                                     : member.disk_fault_time;
+  return context_.get_time_seconds() < down_time + context_.environment.get_dead_timeout_seconds();
 }
 
 bool ListingRound::sees_changing_input(NodeIndex node) const {

@@ -221,6 +221,7 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
   }
   if (member.unreachable_time) return;
   const bool is_healthy = disk_fault.empty();
+  if (member.disk_fault.empty()) member.disk_fault_time = member.heartbeat_time;
   if (std::exchange(member.disk_fault, disk_fault) == disk_fault && member.is_up == is_healthy) return;
   member.is_up = is_healthy;
   // A running seed has an etcd member, so its status must not say that it may be turned off.

@@ -39,6 +39,7 @@ struct Member {
   std::vector<ChunkWait> chunk_waits;
   // From the last heartbeat. A node with a disk fault is down: it gets no work, and its copies do not count.
   std::string disk_fault;
+  double disk_fault_time = 0;  // of the first heartbeat that reported `disk_fault`
   std::string metadata_fault;  // see Heartbeat
   // When a call to it failed. Its heartbeats do not bring it up before it answers a ping or restarts.
   std::optional<double> unreachable_time;

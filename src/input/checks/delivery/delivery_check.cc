@@ -136,10 +136,14 @@ std::set<std::string> list_hashed_extensions(const std::map<std::string, ListedF
 }
 
 // Whether the file in transit `name` may become that of a manifest entry without a size. A writer may add
-// text around the final name, or shorten it. True if reduce_manifest has removed entries.
+// text around the final name, shorten it or replace it, so only another name with an entry's extension shows
+// another file. True if reduce_manifest has removed entries.
 bool may_match_sizeless_entry(const InputSpec& spec, const std::string& name, const std::string& final_name) {
   if (std::ranges::all_of(spec.manifest(), &ManifestEntry::has_size)) return false;
   if (std::cmp_greater(spec.expect_files(), spec.manifest_size())) return true;
+  const std::string extension = std::filesystem::path(final_name).extension();
+  const auto has_extension = [&](const ManifestEntry& entry) { return entry.name().ends_with(extension); };
+  if (extension.empty() || std::ranges::none_of(spec.manifest(), has_extension)) return true;
   return std::ranges::any_of(spec.manifest(), [&](const ManifestEntry& entry) {
     if (entry.has_size()) return false;
     const size_t index = name.rfind(entry.name());
