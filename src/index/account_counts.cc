@@ -3,6 +3,12 @@
 #include <numeric>
 
 namespace roundtrip {
+namespace {
+
+// Without the ID, but with the tree's node and the allocator's headers.
+constexpr size_t kTopEntryBytes = sizeof(TopAccounts::Entry) + 64;
+
+}  // namespace
 
 uint64_t sum_counts(const LengthCounts& counts) { return std::reduce(counts.begin(), counts.end()); }
 
@@ -100,8 +106,18 @@ void TopAccounts::add_row(const CountRow& row) {
     return;
   Entry entry{cycle_count, row.account.to_string(), row.counts};
   if (after_entry_ && !(*after_entry_ < entry)) return;
-  entries_.insert(std::move(entry));
-  if (entries_.size() > count_max_) entries_.erase(std::prev(entries_.end()));
+  const size_t bytes = kTopEntryBytes + entry.id.size();
+  if (entries_.insert(std::move(entry)).second) entry_bytes_ += bytes;
+  if (entries_.size() > count_max_) remove_last_entry();
+  while (entry_bytes_ > bytes_max_ && entries_.size() > 1) {
+    remove_last_entry();
+    count_max_ = entries_.size();
+  }
+}
+
+void TopAccounts::remove_last_entry() {
+  entry_bytes_ -= kTopEntryBytes + entries_.rbegin()->id.size();
+  entries_.erase(std::prev(entries_.end()));
 }
 
 void TopAccounts::visit_rows(const CountRowVisitor& visit) const {

@@ -105,18 +105,26 @@ class TopAccounts {
     LengthCounts counts;
   };
 
-  // Ignores the accounts up to and including `after_entry`.
-  explicit TopAccounts(size_t count_max, std::optional<Entry> after_entry = std::nullopt)
-      : count_max_(count_max), after_entry_(std::move(after_entry)) {}
+  // Ignores the accounts up to and including `after_entry`. Keeps fewer than `count_max`, but at least one,
+  // if they would take more than `bytes_max`.
+  explicit TopAccounts(size_t count_max, std::optional<Entry> after_entry = std::nullopt,
+                       size_t bytes_max = SIZE_MAX)
+      : count_max_(count_max), after_entry_(std::move(after_entry)), bytes_max_(bytes_max) {}
 
   // A repeated row has no effect.
   void add_row(const CountRow& row);
   const std::set<Entry>& get_entries() const { return entries_; }
+  // Whether it may have dropped an account that follows its last entry.
+  bool is_full() const { return entries_.size() == count_max_; }
   void visit_rows(const CountRowVisitor& visit) const;
 
  private:
+  void remove_last_entry();
+
   size_t count_max_;
   std::optional<Entry> after_entry_;
+  size_t bytes_max_;
+  size_t entry_bytes_ = 0;
   std::set<Entry> entries_;
 };
 

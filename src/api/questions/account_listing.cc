@@ -143,11 +143,11 @@ uint64_t AccountListing::write_all_accounts() {
   return written_count;
 }
 
-uint64_t AccountListing::write_top_accounts(uint64_t count_max) {
+uint64_t AccountListing::write_top_accounts(uint64_t count_max, const TopAccountOptions& options) {
   uint64_t written_count = 0;
   for (std::optional<TopAccounts::Entry> last_entry; written_count < count_max;) {
     const uint64_t pass_count = std::min(count_max - written_count, kTopCountPerPassMax);
-    TopAccounts top_accounts(pass_count, last_entry);
+    TopAccounts top_accounts(pass_count, last_entry, options.pass_bytes_max);
     uint64_t hop_count = 0;
     const CountRowVisitor add_row = [&](const CountRow& row) {
       top_accounts.add_row(row);
@@ -158,6 +158,9 @@ uint64_t AccountListing::write_top_accounts(uint64_t count_max) {
     } else {
       uint64_t hash_first = 0;
       do {
+        // A client may close its sending direction after the request, so a short listing is never cancelled.
+        if (hash_first != 0 && !can_use_index() && options.is_cancelled && options.is_cancelled())
+          throw Error(ErrorCode::kAborted, "the client has closed its connection");
         writer_.run_producer([&](const TextSink&) { hash_first = visit_step(hash_first, add_row) + 1; });
       } while (hash_first != 0 && !(count_max <= kIndexedTopCount && can_use_index()));
       if (hash_first != 0) continue;
@@ -172,7 +175,7 @@ uint64_t AccountListing::write_top_accounts(uint64_t count_max) {
       flush_text(text, sink);
     });
     written_count += top_accounts.get_entries().size();
-    if (top_accounts.get_entries().size() < pass_count) break;
+    if (!top_accounts.is_full()) break;
     last_entry = *top_accounts.get_entries().rbegin();
   }
   return written_count;

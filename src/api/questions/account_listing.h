@@ -12,6 +12,13 @@ namespace roundtrip {
 // The CSV header line; empty for JSONL.
 std::string format_account_header(const CycleQuery& query);
 
+struct TopAccountOptions {
+  // The accounts of one pass stay in memory without a share of the reader memory.
+  size_t pass_bytes_max = SIZE_MAX;
+  // If set, it is polled between the steps of a scan, because a pass may write nothing for hours.
+  std::function<bool()> is_cancelled;
+};
+
 class AccountListing {
  public:
   // Returns the job again, with an index if it has got one meanwhile. May return null.
@@ -24,7 +31,7 @@ class AccountListing {
   // Both return the number of rows. This one writes them by ascending hash of their accounts.
   uint64_t write_all_accounts();
   // In the order of TopAccounts.
-  uint64_t write_top_accounts(uint64_t count_max);
+  uint64_t write_top_accounts(uint64_t count_max, const TopAccountOptions& options = {});
 
  private:
   // Visits the rows of the next step, by ascending hash. Returns the greatest hash that the step has covered.

@@ -18,6 +18,8 @@ constexpr size_t kPageInFlightBytes = 2 << 20;
 constexpr size_t kStreamInFlightBytes = 4 << 20;
 // The rows of a larger page are dropped, and listed again as a stream once its headers are known.
 constexpr size_t kBufferedPageBytesMax = 2 << 20;
+// Each stream of top accounts keeps at most this share of --node-memory.
+constexpr uint64_t kTopPassBytesDivisor = 128;
 
 struct ListedAccounts {
   std::vector<std::string> ids;  // none for all cycles
@@ -262,7 +264,11 @@ ServerResponse stream_accounts(const RouteCall& call) {
   const CycleQuery query = parse_query(call.target, job->status);
   std::optional<uint64_t> top_count;
   if (call.target.find_text("top")) top_count = call.target.get_integer("top", 0);
-  auto write_rows = [&context = call.context, job, query, top_count](PreemptibleWriter& writer) -> Json {
+  const TopAccountOptions top_options{
+      .pass_bytes_max = call.context.node.get_info().memory_bytes() / kTopPassBytesDivisor,
+      .is_cancelled = call.request.has_client_closed};
+  auto write_rows = [&context = call.context, job, query, top_count,
+                     top_options](PreemptibleWriter& writer) -> Json {
     const auto reload_job = [&] {
       std::shared_ptr<const QueriedJob> current_job;
       catch_error([&] {
@@ -271,7 +277,8 @@ ServerResponse stream_accounts(const RouteCall& call) {
       return current_job && current_job->status.job_id() == job->status.job_id() ? current_job : nullptr;
     };
     AccountListing listing(job, query, writer, reload_job);
-    return {{"row_count", top_count ? listing.write_top_accounts(*top_count) : listing.write_all_accounts()}};
+    return {{"row_count",
+             top_count ? listing.write_top_accounts(*top_count, top_options) : listing.write_all_accounts()}};
   };
   ServerResponse response = make_text_response(call, job->status,
                                                {.content_type = query.is_jsonl() ? kJsonlType : kCsvType,

@@ -127,7 +127,7 @@ class QuestionTest : public testing::TestWithParam<bool> {
     PreemptibleWriter writer(memory, [&](std::string_view lines) { text += lines; });
     AccountListing listing(job, make_query({}), writer, reload_job, /*table_bytes_max=*/16 << 10);
     const uint64_t row_count =
-        top_count ? listing.write_top_accounts(*top_count) : listing.write_all_accounts();
+        top_count ? listing.write_top_accounts(*top_count, top_options) : listing.write_all_accounts();
     writer.finish();
     EXPECT_EQ(row_count, std::ranges::count(text, '\n'));
     return text;
@@ -154,6 +154,7 @@ class QuestionTest : public testing::TestWithParam<bool> {
   std::shared_ptr<const QueriedJob> job;
   MemoryBudget work_memory{100 * kMebibyte, std::chrono::milliseconds(0)};
   ReaderMemory memory{work_memory};
+  TopAccountOptions top_options;
 };
 
 TEST_P(QuestionTest, PagesOfAnAccountAreItsSortedCycles) {
@@ -237,6 +238,21 @@ TEST_P(QuestionTest, ListsEveryAccountOnce) {
 TEST_P(QuestionTest, ListsTheTopAccountsInOrder) {
   for (const uint64_t top_count : {0, 1, 300, 5000})
     EXPECT_EQ(list_accounts(top_count), format_expected_accounts(top_count));
+}
+
+TEST_P(QuestionTest, ListsTheTopAccountsInPassesOfFewBytes) {
+  top_options.pass_bytes_max = 16 << 10;
+  for (const uint64_t top_count : {1, 300, 1500})
+    EXPECT_EQ(list_accounts(top_count), format_expected_accounts(top_count));
+}
+
+TEST_P(QuestionTest, OnlyAScanForTheTopAccountsIsCancelled) {
+  top_options.is_cancelled = [] { return true; };
+  if (job->index) {
+    EXPECT_EQ(list_accounts(5000), format_expected_accounts(5000));
+  } else {
+    EXPECT_THAT([&] { list_accounts(10); }, throws_error(ErrorCode::kAborted, "closed its connection"));
+  }
 }
 
 TEST_P(QuestionTest, ListingsThatLackCommittedCyclesFail) {
