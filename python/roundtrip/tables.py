@@ -8,7 +8,7 @@ import pyarrow
 import pyarrow.ipc
 
 from roundtrip.connection import NETWORK_ERRORS
-from roundtrip.errors import PartialResultError, UnavailableError
+from roundtrip.errors import ApiError, PartialResultError, UnavailableError
 
 END_KEY = b"roundtrip.end"
 # The response headers that become a schema's metadata, by their keys in it.
@@ -31,6 +31,20 @@ def read_metadata(response: http.client.HTTPResponse) -> dict[str, str]:
     }
 
 
+def raise_stream_error(response: http.client.HTTPResponse) -> None:
+    """Raise the error of the JSON line that ends a failed stream, if it is next in place of a message."""
+    # An Arrow message starts with the byte 0xFF.
+    if not response.peek(1).startswith(b"{"):
+        return
+    line = response.readline()
+    try:
+        error = json.loads(line)["error"]
+        code, message = error["code"], error["message"]
+    except (ValueError, KeyError, TypeError):
+        raise UnavailableError(f"the stream broke off with {line[:200]!r}") from None
+    raise UnavailableError(message) if code == "unavailable" else ApiError(code, message)
+
+
 class ResultStream:
     def __init__(self, response: http.client.HTTPResponse, allow_partial: bool) -> None:
         self._response = response
@@ -46,8 +60,10 @@ class ResultStream:
         row_count = 0
         with self._response:
             try:
+                raise_stream_error(self._response)
                 reader = pyarrow.ipc.open_stream(self._response)
                 while True:
+                    raise_stream_error(self._response)
                     batch, batch_metadata = reader.read_next_batch_with_custom_metadata()
                     if batch_metadata is not None and END_KEY in batch_metadata:
                         break

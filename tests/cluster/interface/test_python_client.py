@@ -167,6 +167,23 @@ def test_stream_that_is_cut_anywhere_is_an_error_or_is_repeated(cluster, client,
         assert proxied.read_cycles(job).num_rows == 1
 
 
+@pytest.mark.parametrize("batch_count", [0, 2])
+def test_error_line_of_a_stream_is_raised_and_repeated_only_if_unavailable(batch_count):
+    batch = pyarrow.record_batch({"length": [2]})
+    messages = [batch.schema.serialize(), *[batch.serialize()] * batch_count]
+    codes = ["unavailable", "invalid_input"]
+
+    def format_failed_stream():
+        error = {"code": codes.pop(0) if codes else "internal", "message": "the reason"}
+        return b"".join(messages) + json.dumps({"error": error}).encode() + b"\n"
+
+    with serve_bodies(format_failed_stream) as url:
+        proxied = roundtrip.Client([url, url], token="token", timeout_seconds=10)
+        with pytest.raises(roundtrip.ApiError, match="the reason") as failure:
+            proxied.read_cycles("job")
+    assert failure.value.code == "invalid_input"
+
+
 def test_wait_leaves_a_node_that_falls_silent_during_a_long_poll(monkeypatch):
     monkeypatch.setattr(roundtrip.client, "LONG_POLL_TIMEOUT_SECONDS", 0.5)
     is_test_finished = threading.Event()
