@@ -9,5 +9,5 @@ address, so the second process may count as the node until the worker's next hea
 **Not fixed.** A probe before each first heartbeat would delay every node after every failover, by up to 2.5 s, which exceeds the
 heartbeat timeout of a small cluster. That change was not attempted. Stopping the second process removes the trigger.
 
-**Tests.** `IncarnationGuardTest.KnownIssueFirstHeartbeatOfASecondProcessIsAccepted` is a strict expected failure. It replaced a test with
-processes, which could not be strict because the order of the heartbeats varies. `KNOWN_VIOLATION_UNVERIFIED_HEARTBEAT` in the model.
+**Tests.** `IncarnationGuardTest.KnownIssueFirstHeartbeatOfASecondProcessIsAccepted` and
+`test_new_coordinator_refuses_a_second_process_with_the_address_of_a_worker` are strict expected failures. `KNOWN_VIOLATION_UNVERIFIED_HEARTBEAT` in the model.

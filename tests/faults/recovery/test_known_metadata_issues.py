@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.named_machines import run_in_sandbox
+from tests.faults.named_machines import format_seeds, run_in_sandbox
 from tests.faults.recovery.test_flipped_revision import (
     advance_log_past_snapshot,
     commit_empty_entries,
@@ -61,3 +61,19 @@ def test_two_uncorrectable_databases_need_no_operator_after_their_logs_were_purg
         lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
     )
     assert "an operator must decide" not in seeds[2].read_log()
+
+
+@mark_known_issue("a seed accepts the first heartbeat of an address without a probe")
+@run_in_sandbox
+def test_new_coordinator_refuses_a_second_process_with_the_address_of_a_worker(cluster):
+    [seed] = cluster.start_seeds([0])
+    # The worker answers probes, but its seed's name leads to an idle machine. So it sends no heartbeat.
+    cluster.write_hosts([1], node0=3)
+    worker = cluster.start_node(1, seeds=format_seeds([0]), advertise="node1")
+    wait_until(lambda: "node_started" in worker.read_log(), "the worker listens")
+    duplicate = cluster.start_node(2, seeds=format_seeds([0]), advertise="node1")
+    wait_until(
+        lambda: "node_up node=node1" in seed.read_log() or "leads to another process" in duplicate.read_log(),
+        "the seed accepts or refuses the duplicate",
+    )
+    assert "node_up node=node1" not in seed.read_log()
