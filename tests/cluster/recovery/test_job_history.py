@@ -94,10 +94,14 @@ def test_archived_jobs_outlive_the_manifests_on_all_nodes_but_one_seed(program, 
     with NodeCluster(program, tmp_path / "cluster", 8) as cluster:
         names, expected = archive_jobs(cluster, tmp_path, 4)
         client = cluster.get_client(0)
-        wait_until(
-            lambda: client.run_json("cluster", "status")["under_replicated_blob_count"] == 0,
-            "repair has ended",
-        )
+
+        def has_repair_ended():
+            # A node that is down is no target, so its missing copy would not count.
+            status = client.run_json("cluster", "status")
+            node_states = [node["state"] for node in status["nodes"]]
+            return node_states == ["up"] * 8 and status["under_replicated_blob_count"] == 0
+
+        wait_until(has_repair_ended, "repair has ended on all nodes")
         job_ids = [client.get_status(name)["job_id"] for name in names]
         holder_counts = [
             len({path.parent for path in cluster.directory.glob(f"node-*/blobs/{job_id}+*manifest*.blob")})
@@ -115,6 +119,12 @@ def test_archived_job_outlives_every_copy_of_its_manifest(program, tmp_path):
         (name,), expected = archive_jobs(cluster, tmp_path, 1)
         destroy_manifests(cluster, range(3))
         client = cluster.get_client(0)
-        result = client.run("cycles", name, expected_exit_code=None)
+
+        def try_read_cycles():
+            # An election also gives exit code 5, with another message.
+            result = client.run("cycles", name, expected_exit_code=None)
+            return (result.exit_code != 5 or "is archived" in result.stderr) and result
+
+        result = wait_until(try_read_cycles, "a coordinator answers")
         check_no_symptom(result.exit_code != 0 and "is archived" in result.stderr, result.stderr)
         assert client.read_answer(name) == expected
