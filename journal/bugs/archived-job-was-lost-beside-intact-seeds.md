@@ -33,5 +33,8 @@ the failure model. No format changes, and repair adds the copies of existing arc
 **Tests.** `ArchiveSeedTest` and `test_archived_jobs_outlive_the_manifests_on_all_nodes_but_one_seed`.
 
 **Cost.** With three seeds, up to eight copies instead of five, and each seed stores every archived manifest: 5.5 GB for a year of 15 MB nights.
-A seed takes the further copy only while 1 GiB stays free beyond its reserve. A seed that had no blobs, as among over 99 nodes, now causes an audit of the
-archived jobs when it leaves or returns, as any worker does, and its drain waits for that audit. This was not measured at that size.
+A seed takes the further copy only while 1 GiB stays free beyond its reserve.
+
+**A regression,** found by a model that tested the fix. Among 102 nodes with 200 archived jobs, a seed's drain timed out after 24 s instead of ending in 3.7 s.
+Seeds have no other blobs at that size, but the manifests made each of their outages change the digest of every archived job, which starts its audit.
+The digest now omits a seed that has only the manifest (`OutageOfASeedWithOnlyTheManifestStartsNoAudit`).

@@ -158,8 +158,10 @@ class SyntheticCluster {
           (*heartbeats_[node].mutable_inventory()->mutable_digest_by_job())[job_id] = mix_bits(++sequence_);
       context.catalog.apply_inventory(node, update);
     }
-    context.jobs.commit_audit(*context.jobs.find_job_by_id(job_id),
-                              context.catalog.compute_copy_digest(job_id), kCopyCount);
+    Job& audited_job = *context.jobs.find_job_by_id(job_id);
+    context.jobs.commit_audit(audited_job,
+                              context.catalog.compute_copy_digest(job_id, audited_job.record.manifest().id()),
+                              kCopyCount);
   }
 
   std::vector<Heartbeat> heartbeats_;  // with every blob ID

@@ -344,6 +344,22 @@ TEST_P(ArchiveSeedTest, CopiesNeitherGrowNorMoveToTheSeeds) {
   }
 }
 
+TEST_P(ArchiveSeedTest, OutageOfASeedWithOnlyTheManifestStartsNoAudit) {
+  cluster.get_node(seeds[2]).is_dead = true;
+  cluster.run_for(5);
+  run_and_archive_job();
+  cluster.restart_node(seeds[2]);
+  cluster.run_for(2 * kUnloadSeconds);
+  expect_all_copies();
+  const auto read_record = [&] {
+    return cluster.read_entries(get_record_key(job.fetch_status().job_id())).at(0).value;
+  };
+  const std::string record = read_record();
+  cluster.get_node(seeds[2]).is_dead = true;
+  cluster.run_for(kUnloadSeconds);
+  EXPECT_TRUE(read_record() == record);
+}
+
 TEST_P(ArchiveSeedTest, SeedThatIsDownOrFullDoesNotDelayTheArchive) {
   cluster.get_node(seeds[0]).is_dead = true;
   cluster.get_node(seeds[1]).is_disk_full = true;

@@ -33,7 +33,7 @@ constexpr double kRetrySecondsMax = 60;
 }  // namespace
 
 uint64_t ArchiveAuditor::compute_copy_digest(const Job& job) const {
-  return context_.catalog.compute_copy_digest(job.get_id()) +
+  return context_.catalog.compute_copy_digest(job.get_id(), job.record.manifest().id()) +
          (repairer_.merges_containers() ? kMergedContainersOffset : 0);
 }
 

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "cluster/inventory_group.h"
+#include "storage/blob_id.h"
 
 namespace roundtrip {
 
@@ -88,11 +89,13 @@ bool BlobCatalog::has_node_listed_job(NodeIndex node, const std::string& job_id)
                                             get_group_version(scope_, get_segment_group(job_id))});
 }
 
-uint64_t BlobCatalog::compute_copy_digest(const std::string& job_id) const {
+uint64_t BlobCatalog::compute_copy_digest(const std::string& job_id, std::string_view manifest_id) const {
+  const uint64_t manifest_digest = digest_blob_id(manifest_id);
   const auto entry = digests_by_job_.find(job_id);
   uint64_t sum = 0;
   for (NodeIndex node = 0; entry != digests_by_job_.end() && node < entry->second.size(); ++node) {
     const Member& member = membership_[node];
+    if (entry->second[node] == manifest_digest && membership_.is_seed(member)) continue;
     if (entry->second[node] != 0 && member.is_up && !member.is_leaving())
       sum += mix_bits(entry->second[node] + machine_hashes_[node]);
   }

@@ -72,8 +72,8 @@ class BlobCatalog {
   // Whether the node has told this coordinator of all its blobs of the job that are in the scope.
   bool has_node_listed_job(NodeIndex node, const std::string& job_id) const;
   // Identifies which of the job's blobs are on which machine, over the nodes that are up and not
-  // decommissioned.
-  uint64_t compute_copy_digest(const std::string& job_id) const;
+  // decommissioned. It omits a seed that has only `manifest_id`, whose copies are repaired without an audit.
+  uint64_t compute_copy_digest(const std::string& job_id, std::string_view manifest_id) const;
 
   void commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index = 0);
   // The same for an old commit, after have_nodes_listed_job: only the replicas that are down are taken on
