@@ -11,7 +11,10 @@ entry without a size in the request.
 allows text around the name and a shortened name. A node that has fewer entries than `expect_files` still awaits every file.
 
 **What remains.** Longer manifests still stall, since the coordinator would hold a copy for each node. A node would have to report the names instead,
-which changes the listing's format. A temporary name that does not show the final one, such as `upload7.tmp`, is not awaited.
+which changes the listing's format. A copy that arrives as `new.csv.part` and is then renamed to an entry's name looks like another file, and is not awaited.
+
+**A regression,** found by a model that tested the fix. A current `day.csv` in transit as `day.4711.tmp` was ignored, and the job read the outdated copy (5 of 5 runs).
+A file is now ignored only if its final name has the extension of an entry. A leftover `notes.txt.part` therefore still stalls such a job.
 
 **Tests.** `DeliveryCheckTest.NodeLocalManifestWithoutSizesAwaitsOnlyItsOwnNames`, and `KnownIssueLongManifestWithoutSizesAwaitsAnyFileInTransit`.
 

@@ -503,6 +503,21 @@ TEST_F(NodeLocalManifestTest, NodeThatCrashesInEachListingIsAwaitedUntilTheDeadT
   EXPECT_GT(context.get_time_seconds(), 60);
 }
 
+TEST_F(NodeLocalManifestTest, NodeThatFailsInFourLongRoundsIsAskedAgain) {
+  submit_job(/*has_sizes=*/false);
+  views[1].is_empty = true;
+  std::array<std::set<uint64_t>, 2> ids_by_node;
+  on_listing_request = [&](NodeIndex node, const ListInputRequest& request) {
+    if (!ids_by_node.at(node).insert(request.listing_id()).second) return;
+    if (node == 0) views[0].ready_time = context.get_time_seconds() + 70;
+    views[1].listing_error_code =
+        ids_by_node[1].size() <= 4 ? std::optional(ErrorCode::kUnavailable) : std::nullopt;
+  };
+  InputFreezer freezer(context, *job);
+  while (!run_freezer(freezer, 50)) ASSERT_LT(context.get_time_seconds(), 1000);
+  EXPECT_EQ(ids_by_node[1].size(), 5);
+}
+
 TEST_F(NodeLocalManifestTest, ResubmissionWithoutSizesAwaitsANodeThatHeldNoFile) {
   for (const bool has_sizes : {true, false}) {
     start_node(1);

@@ -15,6 +15,9 @@ namespace {
 constexpr double kRetrySeconds = 1;
 // An NFS client caches a directory's attributes for up to 60 s by default.
 constexpr double kConflictTimeoutSeconds = 60;
+// A round may outlast --dead-timeout, so a node that has missed two of them may have been up nearly all the
+// time.
+constexpr unsigned kFailedRoundCountMin = 5;
 // Only its content hash identifies a node-local file that was restored or rewritten, so every file gets one.
 constexpr uint64_t kHashedBytesMax = UINT64_MAX;
 
@@ -55,7 +58,7 @@ bool InputFreezer::advance_step() {
 bool InputFreezer::finish_round(ListingRound& round) {
   const std::optional<Error> error = round.find_error();
   store_required_nodes(round);
-  std::erase_if(failure_times_, [&](const auto& entry) {
+  std::erase_if(failure_by_node_, [&](const auto& entry) {
     return round.explain_missing_listing(entry.first).empty() || round.sees_changing_input(entry.first);
   });
   const bool is_conflict = error && error->get_code() == ErrorCode::kConflict;
@@ -157,8 +160,10 @@ std::string InputFreezer::describe_awaited_listing(const ListingRound& round) {
     if (cause.empty()) continue;
     bool is_awaited = round.sees_changing_input(node);
     if (!is_awaited) {
-      const double failure_time = failure_times_.try_emplace(node, now).first->second;
-      const bool has_timed_out = now >= failure_time + context_.environment.get_dead_timeout_seconds();
+      ListingFailure& failure =
+          failure_by_node_.try_emplace(node, ListingFailure{.start_time = now}).first->second;
+      const bool has_timed_out = ++failure.round_count >= kFailedRoundCountMin &&
+                                 now >= failure.start_time + context_.environment.get_dead_timeout_seconds();
       // A node that has returned during the round may have been up for long, and only the next round asks it.
       is_awaited = context_.membership[node].is_up ? !has_timed_out || !round.was_asked_first(node)
                                                    : !has_timed_out && round.is_recently_down(node);

@@ -44,7 +44,12 @@ class InputFreezer : public JobStep {
   uint64_t refused_input_bytes_ = 0;          // no round starts until they fit
   std::set<uint64_t> conflict_reply_hashes_;  // of the last round, if it had a conflict
   double conflict_start_time_ = 0;
-  std::map<NodeIndex, double> failure_times_;  // since when a satisfied manifest has awaited each node
+  // Since when, and for how many consecutive rounds, a satisfied manifest has awaited a node.
+  struct ListingFailure {
+    double start_time = 0;
+    unsigned round_count = 0;
+  };
+  std::map<NodeIndex, ListingFailure> failure_by_node_;
 };
 
 }  // namespace roundtrip
