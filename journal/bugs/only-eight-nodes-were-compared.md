@@ -17,7 +17,8 @@ A node that is down or lacks the mount is skipped at once, and causes no further
 
 **Cost.** Each node opens each file of a shared input once more, so a file server gets about 400 opens for each file instead of 16 from 400 nodes.
 That was not measured on such a server. S3 and node-local input are unaffected. A paused node or a hung mount outside the sample delays a job by 2 s, and
-an outdated view on any node now stalls it. Nothing was timed.
+an outdated view on any node now stalls it. With 20,000 files and 96 nodes on one idle machine of 32 cores, a small job took 7.4 to 10.1 s instead of
+2.8 to 3.8 s (fdd1f862 against 6afb335a, five alternating clusters with three jobs each). That is about 60 microseconds of CPU time for each file and node.
 
 **A regression,** found by a model that tested the fix. One slow mount among twelve nodes delayed a job from 0.3 s to 31 s, and on a growing directory
 the job had not started after 200 s. The digests are now awaited at most as long again as the listings took, plus 2 s

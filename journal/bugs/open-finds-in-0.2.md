@@ -8,6 +8,8 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | `chmod` the input, and destroy two holders of a shard before the partition phase commits. The job stalls with a final `conflict` | `have_equal_blobs` in `pipeline_phase.cc` needs equal bytes, but accounts without an out-edge are numbered in order of arrival | A digest of the edges that does not depend on the numbering |
 | Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered. `EtcdStore.KnownIssueSingleFailuresOfLiveMembersRotateTheSilentOneForward` shows the rotation |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
+| `cycles --accounts-file` with 100,000 IBANs takes an idle node from 41 to 124 MiB, and to 166 MiB when repeated | The list is copied about ten times, from the JSON document to each part's request, and no budget counts a copy | Send the list to a node once per query, and count it as reader memory |
+| Eight `members --limit 10000` with IDs of 1,000 bytes take a node of 128 MiB to 141 MiB beside a job | A page is limited in rows | End a page at a byte limit, since it has a cursor |
 
 One lead was no bug: that with a umask of 077, a second user's overwrite of an export exits with 2 and leaves no `_SUCCESS`. That user cannot read the earlier export, so it is refused.
 After a complete export, and after an overwrite killed at each of nine points, the refusal never removed `_SUCCESS`. It was missing only where SIGKILL had hidden it, which is a known issue.
@@ -29,3 +31,8 @@ After a complete export, and after an overwrite killed at each of nine points, t
 - Three overlapped exports exited with 5, where the manual says 2.
 - A restore while a completion waits for the witnesses stalls that job, with the advice to start all nodes.
 - An input that mixes S3 and local paths makes every node list S3.
+- An abandoned `verify`, or the first pass of a sorted listing, runs to its end.
+- Time-ordered jobs with three busy hubs and 200,000 transfers estimated 40 to 110 minutes. None was run to its end.
+- With 40 clients that each looked up 100,000 accounts on one node, 31 commands exited with 5.
+- Once, after a restore, a cancelled job without its shards kept dead nodes `decommissioning` for 150 s.
+- With one refused certificate and all other nodes down, a command exits with 1 instead of 5.

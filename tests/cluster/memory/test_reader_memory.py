@@ -12,10 +12,10 @@ from tests.harness.waiting import wait_until
 NODE_MEMORY_MIB = 128
 
 
-def store_results(program, directory, account_count, node_memory_mib, has_self_loops=False):
-    """Complete the job `stored`, whose cycles are pairs or self-loops of accounts with IDs of 1,000 bytes."""
+def store_results(program, directory, account_count, node_memory_mib, has_self_loops=False, id_bytes=1000):
+    """Complete the job `stored`, whose cycles are pairs or self-loops of accounts with IDs of `id_bytes`."""
     generator = random.Random(1)
-    accounts = [generator.randbytes(500).hex() for _ in range(account_count)]
+    accounts = [generator.randbytes(id_bytes // 2).hex() for _ in range(account_count)]
     edges = [
         (account, account if has_self_loops else accounts[index ^ 1])
         for index, account in enumerate(accounts)
@@ -66,9 +66,8 @@ def test_streams_verification_and_export_beside_a_job_fit_the_node_memory(progra
     check_readers_beside_job(program, tmp_path, [*streams, *streams, "verify", "export"])
 
 
-@mark_known_symptom("a reader's share of the memory does not depend on the size of the stored blocks")
-def test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory(program, tmp_path):
-    store_results(program, tmp_path, account_count=96_000, node_memory_mib=2048, has_self_loops=True)
+def check_command_beside_full_memory(program, tmp_path, *arguments):
+    """Run one command beside a job that fills the work memory. The symptom is a peak above the node's memory."""
     program.run("generate", tmp_path / "graph", "--vertices", 400_000, "--edges", 6_000_000, "--threads", 1)
     options = {"nodes": 1, "threads": 1, "node_memory": f"{NODE_MEMORY_MIB}MiB"}
     with LocalCluster(program, tmp_path / "cluster", **options) as cluster:
@@ -81,7 +80,25 @@ def test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory(prog
             ),
             "the node has loaded the graph",
         )
-        cluster.client.run("export", "stored", tmp_path / "export")
+        cluster.client.run(*arguments)
         peak_bytes = read_peak_rss_bytes(node.pid)
         cluster.client.run("cancel", "second")
     check_no_symptom(peak_bytes > NODE_MEMORY_MIB << 20, peak_bytes)
+
+
+@mark_known_symptom("a reader's share of the memory does not depend on the size of the stored blocks")
+def test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory(program, tmp_path):
+    store_results(program, tmp_path, account_count=96_000, node_memory_mib=2048, has_self_loops=True)
+    check_command_beside_full_memory(program, tmp_path, "export", "stored", tmp_path / "export")
+
+
+@mark_known_symptom("the copies of a query's list of accounts count against no budget")
+def test_query_with_the_longest_list_of_accounts_beside_a_job_fits_the_node_memory(program, tmp_path):
+    accounts = store_results(
+        program, tmp_path, account_count=100_000, node_memory_mib=NODE_MEMORY_MIB, id_bytes=34
+    )
+    list_path = tmp_path / "accounts.txt"
+    list_path.write_text("\n".join(accounts))
+    check_command_beside_full_memory(
+        program, tmp_path, "cycles", "stored", "--accounts-file", list_path, "--limit", 1
+    )

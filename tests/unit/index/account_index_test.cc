@@ -126,5 +126,19 @@ TEST(AccountCountTableTest, KeepsAccountsWithEqualHashesApart) {
   }
 }
 
+TEST(TopAccountsTest, KeepsTheFirstAccountsThatFitItsBytes) {
+  TopAccounts top_accounts(1000, std::nullopt, /*bytes_max=*/20'000);
+  for (uint64_t cycle_count = 1; cycle_count <= 500; ++cycle_count) {
+    const std::string id = std::string(1000, 'a') + std::to_string(cycle_count);
+    top_accounts.add_row({AccountView::parse_text(id), {cycle_count}});
+  }
+  const auto& entries = top_accounts.get_entries();
+  EXPECT_TRUE(top_accounts.is_full());
+  ASSERT_GE(entries.size(), 10);
+  EXPECT_LT(entries.size(), 20);
+  EXPECT_EQ(entries.begin()->cycle_count, 500);
+  EXPECT_EQ(entries.rbegin()->cycle_count, 501 - entries.size());
+}
+
 }  // namespace
 }  // namespace roundtrip
