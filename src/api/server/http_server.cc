@@ -150,14 +150,16 @@ class Connection {
   }
 
   // A write continues only after a third of the send buffer has drained, which can take a slow client
-  // minutes. So the length of the send queue counts as progress too.
+  // minutes. So the length of the send queue counts as progress too. Even that changes only when the client
+  // reopens its receive window, after several 100 KB. So the timeout is nearly a waiter's kQueueTimeout.
   bool detect_stalled_write() {
+    constexpr int kStallTimeoutFactor = 5;
     int queued_bytes = 0;
     if (!is_writing_ || ioctl(tcp_.socket().native_handle(), TIOCOUTQ, &queued_bytes) != 0) return false;
     const Clock::time_point now = Clock::now();
     if (!send_queue_sample_ || send_queue_sample_->queued_bytes != queued_bytes)
       send_queue_sample_ = {queued_bytes, now};
-    return now > send_queue_sample_->time + server_.options.response_stall_timeout;
+    return now > send_queue_sample_->time + kStallTimeoutFactor * server_.options.response_stall_timeout;
   }
 
   std::optional<QueuePolicy> select_queue(const RequestParser::value_type& message) const {

@@ -66,7 +66,7 @@ struct QueuePolicy {
   std::string name;
   unsigned slot_count = 1;
   // If so, the handler starts only below `buffered_bytes_max`. And while a request waits, a client that has
-  // accepted nothing of its `stream_body` for `response_stall_timeout` is disconnected.
+  // accepted nothing of its `stream_body` for 5 * `response_stall_timeout` is disconnected.
   bool has_large_response = false;
   std::chrono::milliseconds timeout = kQueueTimeout;
   std::shared_ptr<const QueuePolicy> fallback;  // if set, the queue that a request moves to after `timeout`

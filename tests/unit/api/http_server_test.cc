@@ -192,11 +192,24 @@ TEST(HttpServerTest, UnreadStreamKeepsTheSlotOfAStream) {
   EXPECT_EQ(connect_to(server).send_request({.target = "/queued"}).status, 503);
 }
 
-// At this rate, the socket does not become writable within `response_stall_timeout`.
+// A client with a large receive buffer reopens its window only rarely, although it reads steadily.
+TEST(HttpServerTest, StreamKeepsTheSlotOfALargeResponseBeyondOneStallTimeout) {
+  const HttpServer server(
+      {.select_queue =
+           make_selector({.name = "pages", .has_large_response = true, .timeout = std::chrono::seconds(3)}),
+       .response_stall_timeout = std::chrono::seconds(1)},
+      make_endless_stream_handler());
+  RawClient client(server, "GET /stream HTTP/1.1\r\n\r\n");
+  client.read_until("200 OK");
+  EXPECT_EQ(connect_to(server).send_request({.target = "/queued"}).status, 503);
+}
+
+// At this rate, the socket does not become writable within the 5 s after which a stream counts as stalled.
 TEST(HttpServerTest, SlowlyReadStreamKeepsTheSlotOfALargeResponse) {
   const HttpServer server(
       {.select_queue =
-           make_selector({.name = "pages", .has_large_response = true, .timeout = std::chrono::seconds(7)})},
+           make_selector({.name = "pages", .has_large_response = true, .timeout = std::chrono::seconds(7)}),
+       .response_stall_timeout = std::chrono::seconds(1)},
       make_endless_stream_handler());
   HttpClient slow_client = connect_to(server);
   slow_client.send_request({.target = "/stream"});
