@@ -73,8 +73,10 @@ BlockingPool::~BlockingPool() {
 void BlockingPool::submit_job(std::function<void()> job, std::function<void()> on_refusal) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
-  jobs_.push_back(
-      {std::move(job), std::move(on_refusal), std::chrono::steady_clock::now() + kFirstThreadTimeout});
+  // Without a thread, the queue has been non-empty since the first job, so the timeout counts from that.
+  const auto refusal_time =
+      jobs_.empty() ? std::chrono::steady_clock::now() + kFirstThreadTimeout : jobs_.front().refusal_time;
+  jobs_.push_back({std::move(job), std::move(on_refusal), refusal_time});
   const bool has_thread = !threads_.empty();
   if (has_thread && jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_)
     try_start_thread();
@@ -85,20 +87,25 @@ void BlockingPool::submit_job(std::function<void()> job, std::function<void()> o
 
 bool BlockingPool::try_start_first_threads() {
   std::unique_lock lock(mutex_);
-  while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_) && !try_start_thread()) {
-  }
-  while (threads_.empty()) {
+  while (true) {
+    while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_) && !try_start_thread()) {
+    }
+    if (!threads_.empty()) return true;
     const auto job =
         std::ranges::find_if(jobs_, [](const Job& queued) { return queued.on_refusal != nullptr; });
     if (job == jobs_.end() || std::chrono::steady_clock::now() < job->refusal_time) return jobs_.empty();
     Job refused_job = std::move(*job);
-    jobs_.erase(job);
+    if (jobs_.size() > 1) {
+      jobs_.erase(job);
+    } else {
+      // A no-op job keeps the retries going, and passes `refusal_time` on to later jobs.
+      *job = {[] {}, nullptr, refused_job.refusal_time};
+    }
     lock.unlock();
     refused_job.on_refusal();
     refused_job = {};
     lock.lock();
   }
-  return true;
 }
 
 bool BlockingPool::is_blocked(std::chrono::milliseconds timeout) const {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <atomic>
 #include <future>
 #include <latch>
@@ -68,6 +69,27 @@ TEST(BlockingPoolTest, RefusesOnlyTheJobsThatHaveARefusalCallback) {
     pool.submit_job([] { ADD_FAILURE() << "the refused job has run"; }, [&] { refused.set_value(); });
     refused.get_future().wait();
   }
+  finished.get_future().wait();
+}
+
+TEST(BlockingPoolTest, RefusesLaterJobsWithoutDelayUntilAThreadStarts) {
+  std::array<std::promise<void>, 20> refusals;
+  std::promise<void> finished;
+  BlockingPool pool(1);
+  {
+    const ThreadStartFailure failure;
+    // A delay of 2 s for each job would exceed this.
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+    for (std::promise<void>& refused : refusals) {
+      pool.submit_job([] { ADD_FAILURE() << "the refused job has run"; }, [&] { refused.set_value(); });
+      ASSERT_EQ(refused.get_future().wait_until(deadline), std::future_status::ready);
+    }
+  }
+  pool.submit_job([&] { finished.set_value(); },
+                  [&] {
+                    ADD_FAILURE() << "the job was refused although a thread can start";
+                    finished.set_value();
+                  });
   finished.get_future().wait();
 }
 
