@@ -495,7 +495,7 @@ class PosixExportStore : public ExportStore {
     const std::set<fs::path> table_directories = assemble_tables(staging_directory, parts);
     stage_text(staging_directory, kExportManifestName, manifest);
     for (const fs::path& table_directory : table_directories) sync_directory(table_directory);
-    if (!earlier_files.empty()) write_undo_log(staging_directory, earlier_files, parts);
+    write_undo_log(staging_directory, earlier_files, parts);
     const fs::path log_path = staging_directory / kUndoLogName;
     std::vector<Rename> renames;
     try {
@@ -509,8 +509,7 @@ class PosixExportStore : public ExportStore {
       hit_crash_point("export.before_success");
       if (is_complete) publish_entry(staging_directory / kTokenName, kExportSuccessName, renames);
       // For an export without `_SUCCESS`, this is the commit.
-      if (!earlier_files.empty() && unlink(log_path.c_str()) != 0 && !is_complete)
-        throw_export_error(log_path);
+      if (unlink(log_path.c_str()) != 0 && !is_complete) throw_export_error(log_path);
     } catch (const Error&) {
       if (!catch_error([&] { undo_renames(claim, renames); })) unlink(log_path.c_str());
       throw;
@@ -564,6 +563,7 @@ class PosixExportStore : public ExportStore {
                              std::span<const StagedFile> parts) {
     nlohmann::json log = {{"undo_log_version", kUndoLogVersion}, {"new_files", {kExportManifestName}}};
     for (const StagedFile& part : parts) log["new_files"].push_back(part.name);
+    log["earlier_files"] = nlohmann::json::object();
     for (const VisibleFile& file : earlier_files) log["earlier_files"][file.name] = file.size;
     stage_text(
         staging_directory, kUndoLogName,

@@ -331,6 +331,18 @@ TEST_F(InterruptedOverwriteTest, TheClientRestoresTheEarlierExport) {
   }
 }
 
+TEST_F(InterruptedOverwriteTest, TheClientRemovesTheFilesOfAFirstExport) {
+  remove_all(location);
+  for (const bool is_complete : {true, false}) {
+    // The last rename of a complete export publishes `_SUCCESS`.
+    for (int rename_count = 0; rename_count < kRenameCount - (is_complete ? 0 : 1); ++rename_count) {
+      const std::string claim = interrupt_overwrite(rename_count, is_complete);
+      EXPECT_TRUE(open_export_store(location)->try_undo_commit(claim));
+      ASSERT_THAT(list_entries(), ElementsAre()) << rename_count;
+    }
+  }
+}
+
 TEST_F(InterruptedOverwriteTest, AnExportWithoutSuccessIsRestoredUnlessItsSuccessorCommitted) {
   remove(location / "_SUCCESS");
   earlier_files = list_files();
