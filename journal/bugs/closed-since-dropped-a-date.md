@@ -9,7 +9,7 @@ So did `cycles` and `accounts`. `--since` refuses such a bound.
 
 **Fix.** `is_closed_since`, which both filters now call, refuses the bound if it is inside the date of a cycle's last transfer. It reads the
 time as the input spelled it, so it covers stored jobs too, which a new flag in the layout would not. A date is a calendar time at midnight
-with no colon and at most eight digits. [A later fix](bound-inside-an-hour-or-a-minute.md) covers hours, minutes and offsets.
+with no colon and at most eight digits. [A later fix](bound-inside-an-hour-or-a-minute.md) covers hours and offsets.
 
 **Test.** `test_closed_since_inside_a_date_is_refused`.
 

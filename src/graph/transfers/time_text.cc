@@ -2,7 +2,6 @@
 
 #include <fmt/compile.h>
 
-#include <algorithm>
 #include <chrono>
 #include <cstdlib>
 #include <iterator>
@@ -154,9 +153,9 @@ int64_t get_time_period_seconds(std::string_view text) {
   const std::string_view clock = separator_index == text.npos ? "" : text.substr(separator_index + 1);
   if (clock.empty() || clock[0] < '0' || clock[0] > '9') return 86400;
   // An offset may have a colon too.
-  const auto colon_count = std::ranges::count(clock.substr(0, clock.find_first_of("+-Z")), ':');
-  if (colon_count == 0) return 3600;
-  return colon_count == 1 ? 60 : 0;
+  const bool has_minutes = clock.substr(0, clock.find_first_of("+-Z")).find(':') != clock.npos;
+  // Some writers omit zero seconds, so a time with minutes is an instant.
+  return has_minutes ? 0 : 3600;
 }
 
 }  // namespace roundtrip

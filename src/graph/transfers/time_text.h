@@ -37,7 +37,7 @@ std::optional<IsoTime> try_parse_usual_iso_time(std::string_view text);
 // Throws kCorrupt if `time` is no result of try_parse_usual_iso_time.
 void append_iso_time(std::string& text, const IsoTime& time);
 
-// The period that a calendar time stands for: a day, an hour or a minute, or 0 if it has seconds. `text` is a
+// The period that a calendar time stands for: a day or an hour, or 0 if it has minutes. `text` is a
 // valid time that starts with the year, in any spelling that needs no --time-format.
 int64_t get_time_period_seconds(std::string_view text);
 

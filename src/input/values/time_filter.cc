@@ -71,9 +71,7 @@ std::optional<TimeInterval> try_parse_time_interval(std::string_view text) {
   const auto time = try_parse_time(text);
   if (!time) return std::nullopt;
   if (!time->is_iso_8601) return TimeInterval{*time};
-  // A directory such as dt=2024-01-31T09:00 does not state its period, so only TimeParser counts a minute.
-  const long double duration = get_time_period_seconds(text) * kSecondNanoseconds;
-  return TimeInterval{*time, duration < kHourNanoseconds ? 0 : duration};
+  return TimeInterval{*time, get_time_period_seconds(text) * kSecondNanoseconds};
 }
 
 std::optional<TimeInterval> try_convert_to_calendar(const TimeInterval& time) {

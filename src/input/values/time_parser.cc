@@ -66,8 +66,7 @@ std::optional<Nanoseconds> find_format_period(const std::string& format) {
   const auto time = try_parse_formatted_time(format, {text.data(), size});
   if (time == kSampleDay) return 24h;
   if (time == kSampleDay + 13h) return 1h;
-  if (time == kSampleDay + 13h + 14min) return 1min;
-  if (time == kSampleDay + 13h + 14min + 15s) return 0h;
+  if (time == kSampleDay + 13h + 14min || time == kSampleDay + 13h + 14min + 15s) return 0h;
   return std::nullopt;
 }
 
@@ -103,11 +102,7 @@ TimeParser::TimeParser(const std::string& format) : format_(format) {
 }
 
 std::optional<TimeInterval> TimeParser::try_parse_interval(std::string_view text) const {
-  if (format_.empty()) {
-    const auto time = try_parse_time(text);
-    if (!time) return std::nullopt;
-    return TimeInterval{*time, time->is_iso_8601 ? get_time_period_seconds(text) * 1e9L : 0};
-  }
+  if (format_.empty()) return try_parse_time_interval(text);
   const auto time = try_parse_formatted_time(format_, std::string(text));
   if (!time) return std::nullopt;
   return TimeInterval{{true, static_cast<long double>(time->count())}, period_nanoseconds_};

@@ -40,7 +40,7 @@ class TimeParser {
   std::optional<TransferTime> try_parse_other_time(std::string_view text) const;
 
   std::string format_;
-  long double period_nanoseconds_ = 0;  // of a value in `format_`; 0 if it has seconds
+  long double period_nanoseconds_ = 0;  // of a value in `format_`; 0 if it has minutes
 };
 
 }  // namespace roundtrip

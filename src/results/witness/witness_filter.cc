@@ -9,11 +9,6 @@ namespace {
 
 constexpr int64_t kDaySeconds = 86400;
 
-std::string_view get_period_name(int64_t period_seconds) {
-  if (period_seconds == kDaySeconds) return "day";
-  return period_seconds == 3600 ? "hour" : "minute";
-}
-
 }  // namespace
 
 bool is_closed_since(const WitnessHop& last_hop, const ClosedSince& closed_since) {
@@ -32,7 +27,7 @@ bool is_closed_since(const WitnessHop& last_hop, const ClosedSince& closed_since
   throw Error(ErrorCode::kInvalidInput,
               "--closed-since is inside the {0} {1:?}, and the last transfer of a cycle has no more precise "
               "time; pass the start of that {0} or of the next, in UTC or with an offset",
-              get_period_name(period_seconds), details.time);
+              period_seconds == kDaySeconds ? "day" : "hour", details.time);
 }
 
 bool WitnessFilter::filter_block(ByteSpan block, const BlockVisitor& visit) {

@@ -18,7 +18,7 @@ struct ClosedSince {
 };
 
 // Whether the last hop of a witness is at `closed_since` or later. Throws kInvalidInput if the time of that
-// hop names only a day, an hour or a minute, and `closed_since` is inside that period.
+// hop names only a day or an hour, and `closed_since` is inside that period.
 bool is_closed_since(const WitnessHop& last_hop, const ClosedSince& closed_since);
 
 class WitnessFilter {

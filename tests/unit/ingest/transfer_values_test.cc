@@ -119,19 +119,27 @@ TEST_F(TransferValuesTest, ReadsTimesInTheStatedFormat) {
   expect_refusal(text, "inside the period", "since: '2026-01-14T12:00' time_format: '%b %d, %Y'");
 }
 
-TEST_F(TransferValuesTest, RefusesABoundInsideTheHourOrTheMinuteOfARow) {
-  const auto make_text = [](const std::string& time) { return "src,dst,time\n1,2," + time + "\n"; };
-  for (const char* time : {"2026-01-05T13+01:00", "2026/1/5 7-05:00", "2026-01-05T12:00",
-                           "2026-01-05T13:00+01:00", "2026/1/5 12:00 UTC"}) {
+TEST_F(TransferValuesTest, RefusesABoundInsideTheHourOfARow) {
+  for (const std::string time : {"2026-01-05T13+01:00", "2026/1/5 7-05:00"}) {
     SCOPED_TRACE(time);
-    expect_refusal(make_text(time), "inside the period", "since: '2026-01-05T12:00:30Z'");
-    expect_refusal(make_text(time), "inside the period", "until: '2026-01-05T12:00:30Z'");
-    expect_edges(make_text(time), "1>2", "since: '2026-01-05T12:00Z' until: '2026-01-05T12:59:59Z'");
+    const std::string text = "src,dst,time\n1,2," + time + "\n";
+    expect_refusal(text, "inside the period", "since: '2026-01-05T12:00:30Z'");
+    expect_refusal(text, "inside the period", "until: '2026-01-05T12:00:30Z'");
+    expect_edges(text, "1>2", "since: '2026-01-05T12:00Z' until: '2026-01-05T12:59:59Z'");
   }
-  expect_refusal(make_text("05.01.2026 12.00"), "inside the period",
-                 "since: '2026-01-05T12:00:30Z' time_format: '%d.%m.%Y %H.%M'");
-  expect_edges(make_text("2026-01-05T12:00"), "1>2", "until: '2026-01-05T12:00:59Z'");
-  expect_edges(make_text("2026-01-05T13:00:00+01:00"), "1>2", "until: '2026-01-05T12:00:30Z'");
+}
+
+// Java's OffsetDateTime.toString() omits zero seconds.
+TEST_F(TransferValuesTest, ATimeWithMinutesIsAnInstant) {
+  for (const std::string time :
+       {"2026-01-05T12:00", "2026-01-05T13:00+01:00", "2026/1/5 12:00 UTC", "2026-01-05T13:00:00+01:00"}) {
+    SCOPED_TRACE(time);
+    const std::string text = "src,dst,time\n1,2," + time + "\n3,4,2026-01-05T12:00:31Z\n";
+    expect_edges(text, "3>4", "since: '2026-01-05T12:00:30Z'");
+    expect_edges(text, "1>2", "until: '2026-01-05T12:00:30Z'");
+  }
+  expect_edges("src,dst,time\n1,2,05.01.2026 12.00\n3,4,05.01.2026 12.01\n", "3>4",
+               "since: '2026-01-05T12:00:30Z' time_format: '%d.%m.%Y %H.%M'");
 }
 
 TEST_F(TransferValuesTest, RefusesMalformedOptions) {
