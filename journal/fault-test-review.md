@@ -83,17 +83,19 @@ A second model, which also wrote none of the code or the changes, compared these
 
 A third model, which wrote none of the changes, read them all. It built and ran nothing, so every verdict and race below is from reading.
 
-### Open findings
+### Findings
 
-| Where | Finding | Smallest remedy |
+Only the race in `test_input_changes.py` is still open.
+
+| Where | Finding | Now |
 |---|---|---|
-| `input_checks_test.cc`, `SlowListingOfAllFilesPrevailsOverFastPartialOnes` | **Weaker.** One slow node against nine showed that a minority is awaited while it makes progress. Five slow nodes are no minority, so no test would notice the loss of `!has_progress` in `is_minority_idle` | Add a case with one slow node that has a mounted file, and expect the conflict |
-| `test_flipped_revision.py`, `test_flipped_revision_on_two_members_loses_no_commit` | **Weaker than 7a19867.** `try_get_json` hides every failure, so the new wait also repeats after a 404 or 500 for the confirmed job | `send_until_available`, and require 200 |
-| `schedule.py`, `syncing_attempt_count=seed // 4 % 2` | **Other timing than 7a19867** for half of the old seeds: one task may run ahead, so the search is shorter. The faults are the same, but nothing asserts that they hit it | 0 below `FIRST_TIME_ORDERED_SEED`, or accept it as coverage of write-behind |
-| `test_restored_disks.py`, `test_open_job_waits_for_the_only_worker_after_all_seeds_restart` | **Race.** It kills the nodes without waiting until the worker is a witness. With an empty list the job completes, and the test fails. The file's fixture lacks that wait too | `wait_for_witnesses` in both |
-| `test_replaced_seeds.py`, `test_at_most_one_of_the_old_machine_and_its_copy_starts_if_all_seeds_start_at_once` | **Race.** Seed 2 starts before its hosts file names the copy. If it connects first, the old machine may rightly start without a relay, and `require_relay_to_name` times out | Write the hosts files before the seeds start |
-| `test_input_changes.py`, `wait_for_disagreement` | **Race, only under starvation.** A round ends without a node that is idle for 2 s. If that is the one that differs, the list is frozen or the job fails | None in the test; the stage has its own cores |
-| `etcd_store_test.cc`, `pause_member` | **Unlikely hang.** The process ID is 0 while a member is stopped, and `kill(0, SIGSTOP)` stops the shard until its timeout | Wait for an ID above 0 |
+| `input_checks_test.cc`, `SlowListingOfAllFilesPrevailsOverFastPartialOnes` | **Weaker.** One slow node against nine showed that a minority is awaited while it makes progress. Five slow nodes are no minority, so no test would notice the loss of `!has_progress` in `is_minority_idle` | Fixed: `SlowListingOfOneNodeIsAwaited` has that case |
+| `test_flipped_revision.py`, `test_flipped_revision_on_two_members_loses_no_commit` | **Weaker than 7a19867.** `try_get_json` hides every failure, so the new wait also repeats after a 404 or 500 for the confirmed job | Fixed: it repeats only after 503, and requires 200 |
+| `schedule.py`, `syncing_attempt_count=seed // 4 % 2` | **Other timing than 7a19867** for half of the old seeds: one task may run ahead, so the search is shorter. The faults are the same, but nothing asserts that they hit it | Fixed: 0 for all seeds of the release |
+| `test_restored_disks.py`, `test_open_job_waits_for_the_only_worker_after_all_seeds_restart` | **Race.** It kills the nodes without waiting until the worker is a witness. With an empty list the job completes, and the test fails. The file's fixture lacks that wait too | Fixed: both wait |
+| `test_replaced_seeds.py`, `test_at_most_one_of_the_old_machine_and_its_copy_starts_if_all_seeds_start_at_once` | **Race.** Seed 2 starts before its hosts file names the copy. If it connects first, the old machine may rightly start without a relay, and `require_relay_to_name` times out | Fixed: the hosts files are written first |
+| `test_input_changes.py`, `wait_for_disagreement` | **Race, only under starvation.** A round ends without a node that is idle for 2 s. If that is the one that differs, the list is frozen or the job fails | Open; the stage has its own cores |
+| `etcd_store_test.cc`, `pause_member` | **Unlikely hang.** The process ID is 0 while a member is stopped, and `kill(0, SIGSTOP)` stops the shard until its timeout | Fixed: it waits for an ID above 0 |
 
 The changes in `src/metadata` alter only timeouts and restarts, and their new state is under a mutex or on the supervisor's thread. No race was found in them.
 `test_slow_member_forms_a_quorum_after_a_crash` still depends on etcd's elections, and has taken [up to 242 s](bugs/restart-of-a-member-counted-as-a-stall.md) for waits of 300 s each, before the last fix.
@@ -117,14 +119,14 @@ Two behaviors outside the promises have changed. Nodes that lack a file beside o
 | `harness/api.py`, `recovery/test_backup_commands.py`, `test_correlated_losses.py` | The same expected statuses. Only 503 is repeated | As strict |
 | `harness/waiting.py` | One more probe after the timeout, whose result cannot pass the wait | As strict |
 | `harness/s3_mock.py` | URL encoding and `IsTruncated` as in S3. New tests cover servers without the encoding | As strict |
-| `recovery/test_flipped_revision.py` | A lost commit, and a missing copy of the log. Both reads became waits | The first is weaker; see above |
+| `recovery/test_flipped_revision.py` | A lost commit, and a missing copy of the log. Both reads became waits | The first was weaker, and is fixed |
 | `recovery/test_replaced_nodes.py`, `test_decommissioned_disks.py` | A wrongly decommissioned node. `get_node_state` waits only past `down` or an omission. `term` is restored only after an unplanned election | As strict for that; a brief `down` passes |
 | `recovery/test_metadata_recovery.py`, `test_restored_seed_directories.py` | They wait for the witnesses, and for the last saved epoch | As strict; a backup before all witnesses is a stated limit |
 | `recovery/test_replaced_seeds.py` | Two starts under one name. It now also sees a start after the first decision, and one without a relay | Stricter; one race |
 | `recovery/test_seed_availability.py` | The setup moved into a function, with the same delay and waits | As strict |
 | `recovery/test_known_metadata_issues.py`, `test_restored_disks.py` | An import, and kept logs | As strict |
 | `cluster/input/listing/test_input_changes.py` | A nested mount is now a subdirectory. Differing files must stall the job with the same advice; only `expect_conflict` in the unit tests still checks the failure | As strict for the promises; exit code 2 has no process test |
-| `unit/cluster/input_checks_test.cc` | One node's longer listing won, which was the bug | Weaker for a slow minority; see above |
+| `unit/cluster/input_checks_test.cc` | One node's longer listing won, which was the bug | Was weaker for a slow minority, and is fixed |
 | `unit/metadata/backup_test.cc` | It repeats after two kinds of error instead of all | Stricter |
 | `unit/metadata/election_timeout_test.cc` | The old cases pass 0 for the new parameter | As strict |
 | `cluster/operations/test_many_nodes.py`, `pyproject.toml`, `scripts/run_checks.py`, `cmake/modules.cmake` | The same tests and timeouts, on separate cores and in separate sessions. `cluster-large` runs what `cluster-release` now omits | As strict |
@@ -140,7 +142,7 @@ This table adds the changes up to 089d525 to the one above. No file or scenario 
 | `test_checker.py` | More altered histories | Stricter |
 | `testbed.py` | Repair must reach three copies, one of them off the seeds | Stricter |
 | `scenarios.py` | Those whose fault must hit the search of the small graph are paced as before. `block_second_copies` is a scenario of its own. `cut_off_partition` requires more | As strict |
-| `schedule.py` | The same draws. Half of the old seeds let one task run ahead | Other timing; see above |
+| `schedule.py` | The same draws, and the same pacing again | As strict |
 | `planted_bugs.py` | All seven remain, on moved code, and one is new | Stricter |
 | `disk_scenarios.py`, `injection.py`, `seed_restore.py`, `oracle.py`, `recorder.py` | Extracted functions and new parameters, whose defaults keep the old steps | As strict |
 | `metadata_faults.py` | A restored disk keeps its original files instead of the removed directory stamp | As strict |
@@ -148,7 +150,7 @@ This table adds the changes up to 089d525 to the one above. No file or scenario 
 | `__init__.py`, `disk_faults.py`, `summary.py`, `test_client_connections.py` | Comments, imports and counts | No assertion |
 | `test_metadata_faults.py`, `test_seed_backups.py`, `test_shared_credentials.py`, `test_network_not_ready.py`, `test_node_identity.py`, `test_stale_state.py` | Moved to `recovery/`, with at most a name, import or comment changed | As strict |
 | `test_decommissioned_disks.py` | The import follows the decommissioning | Needed for witnesses |
-| `test_flipped_revision.py` | See above | One read is weaker |
+| `test_flipped_revision.py` | See above | As strict again |
 | `test_known_metadata_issues.py` | Three expected failures became passing tests in other files, and one is new | Stricter |
 | `test_metadata_recovery.py` | Three waits are gone, and the many deletions are in the release's file | As strict |
 | `test_recovery_waits.py` | An upgrade waits for one of two workers | Needed for witnesses |
@@ -221,8 +223,27 @@ A model that wrote none of these changes read each changed and each new test. **
 - `FullDisksDoNotDeleteTheBlobsOfALoggedCompletion` passes without the collector's check of the logged completions, because the job never runs again in it.
   `FullDisksDoNotDeleteTheBlobsOfACompletionThatIsReportedLate` now fails without that check.
 - `test_wait_exits_with_3` also accepts `not_finished` after a status was served, so it would not notice if `wait` stopped printing the last status. A stricter test would fail after a stall of 3 s.
-- `syncing_attempt_count=seed // 4 % 2` gives 12 of the 25 seeds in CI a shorter search than in 7a19867; in three of them (7, 15 and 23) the first fault aims at the search. The value takes nothing from the
-  random generator, so 0 for all seeds below `FIRST_TIME_ORDERED_SEED` restores the pacing with the same faults. No schedule in CI would then use 1, so that value needs seeds of its own.
 
 A further model read the tests of the later fixes for zones, files in transit, slow digests, discarded runs and padded IDs. None is weaker than at 9e188aac.
 `NodeOutsideTheSampleIsCompared`, which was an expected failure then, no longer requires that a much slower node is awaited.
+
+## Changes since fdd1f862
+
+A model that wrote none of these changes read each new and each changed test. **No test accepts a wrong answer that it refused before.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `schedule.py` | The release's seeds let no task run ahead, and the seeds from 50000 let one | As strict as 7a19867: the same draws and delays, and each task waits for its syncs. Four new seeds in CI cover the other value |
+| `test_new_coordinator_refuses_a_second_process_with_the_address_of_a_worker` | A unit test replaced it | It was not strict, and so could not fail, but it alone had real heartbeats. It is back as a strict expected failure, in which a hosts file fixes their order. It passes if the guard probes first heartbeats. It no longer kills coordinators |
+| `test_hung_files_of_one_job_do_not_delay_the_repair_of_another` | A simulation replaced it | Stricter, because it could not fail either. But the simulation assumes that a hung read fails after 30 s, so it would not notice a fix in the nodes. Not restored: a strict process test would depend on the time that a repair takes |
+| `test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory` | Strict, beside a search that does not end; without `verify` | Stricter for exports, with peaks of 151 to 155 of 128 MiB. The known issue's `verify` has no test |
+| The ring in `test_witnesses.py` | Its last time gained `:00` | Weaker: the old fixture failed because a bound inside a minute was newly refused, and the edit hid that refusal of valid input. Undone with that refusal |
+| `test_moved_seed_without_space_for_a_copy_of_its_log_rejoins` (4928f978) | It repeats a failed write of its setup, and waits for its log line | As strict: at least the same ten values are confirmed, and the line must come from the same process. The faults and the final check are unchanged |
+| `test_nightly_recipe.py`, `test_closed_since_inside_an_hour_or_a_zoned_date_is_refused` | A command follows the recipe; no expected failure, and more cases | Stricter |
+
+The new process tests with timing or memory bounds passed on two cores beside six busy loops. Three findings:
+
+- A first draft of the expected failure for long lists of accounts peaked at 110 to 136 of 128 MiB, and so passed by chance. Beside a job it peaks at 176 MiB or more.
+- Two tests of archived manifests assumed that no node was down and no election was in progress. They now wait for that. No failure was observed.
+- `test_job_recomputes_its_shards_from_input_with_new_attributes` does not depend on an order of arrival: five ingests on eight nodes gave equal samples of all shards.
+  Its symptom appeared in all eight runs with six to eight nodes and up to two further losses.
