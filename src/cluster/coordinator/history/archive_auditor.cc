@@ -13,6 +13,9 @@ constexpr double kScanSeconds = 0.25;
 // rate.
 constexpr uint64_t kRunningCostMax = 50'000;
 constexpr double kBusyCostPerSecond = 10'000;
+// A draining node exits at its timeout with every copy that no audit has reached, so a drain has no rate
+// limit. It takes half of JobLoader's capacity; the other half holds the jobs that await their eviction.
+constexpr uint64_t kDrainRunningCostMax = 100'000;
 // An audit ends when the copies have not changed for this many heartbeat intervals, plus this many seconds if
 // some are missing.
 constexpr double kQuietIntervals = 3;
@@ -29,6 +32,13 @@ constexpr uint64_t kMergedContainersOffset = 2;
 // A job's digest does not show that a link has healed, or that a node with disk space has appeared.
 constexpr double kRetrySecondsMin = 30;
 constexpr double kRetrySecondsMax = 60;
+
+bool has_draining_node(const Membership& membership) {
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    if (membership[node].is_up && membership[node].is_draining) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -107,13 +117,15 @@ void ArchiveAuditor::reload_recovered_job() {
 
 void ArchiveAuditor::start_audits(uint64_t running_cost) {
   const double now = context_.get_time_seconds();
-  const bool is_idle = context_.running_job == nullptr;
+  const bool is_draining = has_draining_node(context_.membership);
+  const bool is_rate_limited = context_.running_job != nullptr && !is_draining;
+  const uint64_t running_cost_max = is_draining ? kDrainRunningCostMax : kRunningCostMax;
   std::vector<std::pair<Job*, uint64_t>> changed = list_changed_jobs();
   std::ranges::stable_sort(changed, {}, [this](const auto& entry) {
     return std::pair(!entry.first->is_loaded, audit_by_job_[entry.first->get_id()].change_time);
   });
   for (const auto& [job, digest] : changed) {
-    if (running_cost >= kRunningCostMax || (!is_idle && now < busy_start_time_)) return;
+    if (running_cost >= running_cost_max || (is_rate_limited && now < busy_start_time_)) return;
     Audit& audit = audit_by_job_[job->get_id()];
     const bool is_retry = audit.copy_digest == digest;
     if (audit.is_running || (is_retry && now < audit.change_time + audit.retry_seconds)) continue;
@@ -142,6 +154,14 @@ bool ArchiveAuditor::advance_audit(Job& job, Audit& audit) {
   if (audit.change_scan_count == repairer_.get_scan_count() && repairer_.is_scan_outdated()) return false;
   const CopyShortage shortage = repairer_.get_job_shortage(job.get_id());
   if (shortage.pending_count > 0) return false;
+  // Once no draining node is needed for this job, the waits below would only delay the other audits. The
+  // digest is not committed, so the audit is repeated.
+  const auto is_draining = [this](NodeIndex node) { return context_.membership[node].is_draining; };
+  if (job.is_loaded && has_draining_node(context_.membership) &&
+      std::ranges::none_of(shortage.undrained_nodes, is_draining)) {
+    postpone_audit(audit, shortage);
+    return false;
+  }
   const bool has_all_copies = shortage.under_replicated_count == 0;
   if (now < audit.change_time + kQuietIntervals * context_.membership.get_heartbeat_interval_seconds() +
                 (has_all_copies ? 0 : kShortageQuietSeconds)) {
