@@ -67,7 +67,7 @@ def test_streams_verification_and_export_beside_a_job_fit_the_node_memory(progra
 
 
 def check_command_beside_full_memory(program, tmp_path, *arguments):
-    """Run one command beside a job that fills the work memory. The symptom is a peak above the node's memory."""
+    """Run one command beside a job that fills the work memory. The symptom is a peak above the limit."""
     program.run("generate", tmp_path / "graph", "--vertices", 400_000, "--edges", 6_000_000, "--threads", 1)
     options = {"nodes": 1, "threads": 1, "node_memory": f"{NODE_MEMORY_MIB}MiB"}
     with LocalCluster(program, tmp_path / "cluster", **options) as cluster:
