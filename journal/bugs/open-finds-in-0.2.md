@@ -36,3 +36,4 @@ After a complete export, and after an overwrite killed at each of nine points, t
 - With 40 clients that each looked up 100,000 accounts on one node, 31 commands exited with 5.
 - Once, after a restore, a cancelled job without its shards kept dead nodes `decommissioning` for 150 s.
 - With one refused certificate and all other nodes down, a command exits with 1 instead of 5.
+- Once, a full seed whose space was freed got no archived manifests until the next job, although no blob counted as under-replicated.

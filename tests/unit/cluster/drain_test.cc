@@ -114,6 +114,27 @@ TEST_F(DrainTest, CopiesTheBlobsWithoutAStayingCopyFirst) {
   EXPECT_EQ(endangered_ids.size(), 0);
 }
 
+TEST_F(DrainTest, FirstCopiesUseEveryNodeThatStays) {
+  job.spec.set_range_count(256);
+  reach_phase(PHASE_DONE);
+  cluster.run_for(10);
+  std::map<std::set<std::string>, std::set<std::string>> ids_by_holders;
+  for (const auto& [id, holders] : list_copies(cluster)) ids_by_holders[holders].insert(id);
+  const auto& [addresses, ids] =
+      *std::ranges::max_element(ids_by_holders, {}, [](const auto& entry) { return entry.second.size(); });
+  ASSERT_GT(ids.size(), 32);
+  // With two copies at a time on each, three of the five nodes that stay would need the whole timeout.
+  const double timeout_seconds = kDefaultDrainTimeout.count();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    node.copy_delay_seconds = 6 * timeout_seconds / static_cast<double>(ids.size());
+    node.is_draining = addresses.contains(address);
+  }
+  cluster.run_for(timeout_seconds);
+  for (const std::string& address : addresses) cluster.get_node(address).is_dead = true;
+  const auto copies = list_copies(cluster);
+  EXPECT_EQ(std::ranges::count_if(ids, [&](const std::string& id) { return !copies.contains(id); }), 0);
+}
+
 class DamagedCopyDrainTest : public DrainTest {
  protected:
   void expect_intact_copies_after_drain() {

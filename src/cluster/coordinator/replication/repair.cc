@@ -394,10 +394,18 @@ std::vector<NodeIndex> Repairer::list_staying_holders(const CatalogEntry& entry)
 }
 
 // A piece goes to a node that serves its partition, and the pieces of one partition stay together. Any other
-// blob goes to a node that serves no partition of all its holders.
+// blob goes to a node that serves no partition of all its holders. With `idle_queue`, the node must also have
+// a free slot in that queue.
 std::optional<NodeIndex> Repairer::select_target(const std::string& id, const CatalogEntry& entry,
-                                                 const std::vector<NodeIndex>& intact_sources) const {
+                                                 const std::vector<NodeIndex>& intact_sources,
+                                                 const Queue* idle_queue) const {
   const Membership& membership = context_.membership;
+  const auto is_busy = [&](NodeIndex node) {
+    if (idle_queue == nullptr) return false;
+    const auto count = idle_queue->copy_count_by_target.find(node);
+    return count != idle_queue->copy_count_by_target.end() &&
+           count->second >= idle_queue->copies_per_target_max;
+  };
   const bool is_piece = entry.kind == BlobKind::kPiece;
   const bool is_from_memory = !intact_sources.empty() && !entry.has_copy(intact_sources.front());
   const auto is_serving = [&](NodeIndex node, uint32_t partition) {
@@ -416,7 +424,7 @@ std::optional<NodeIndex> Repairer::select_target(const std::string& id, const Ca
                                   entry.partition_index),
       .is_eligible = [&](NodeIndex node) {
         return membership[node].is_usable() && has_disk_space(membership[node], entry.size) &&
-               !entry.has_copy(node) && can_start_copy(id, node) &&
+               !entry.has_copy(node) && can_start_copy(id, node) && !is_busy(node) &&
                (!is_from_memory || std::ranges::count(intact_sources, node) > 0);
       }};
   if (const auto failure = failure_by_id_.find(id); failure != failure_by_id_.end()) {
@@ -487,8 +495,13 @@ void Repairer::start_copies(Queue& queue) {
     const bool has_intact_source = !intact_sources.empty();
     const std::vector<NodeIndex> sources =
         has_intact_source ? intact_sources : list_damaged_sources(id, entry);
-    const std::optional<NodeIndex> target = select_target(id, entry, intact_sources);
+    std::optional<NodeIndex> target = select_target(id, entry, intact_sources);
     if (sources.empty() || !target) continue;
+    // The policy offers a first copy only a few targets, which would leave the other nodes idle.
+    if (queue.copy_count_by_target[*target] >= queue.copies_per_target_max &&
+        depends_on_drain(context_.membership, entry)) {
+      target = select_target(id, entry, intact_sources, &queue).value_or(*target);
+    }
     if (queue.copy_count_by_target[*target] >= queue.copies_per_target_max) {
       if (depends_on_drain(context_.membership, entry)) {
         waiting_drain_ids.push_back(id);

@@ -109,7 +109,8 @@ class Repairer {
   bool has_target(const CatalogEntry& entry) const;
   std::vector<NodeIndex> list_archive_targets(const CatalogEntry& entry) const;
   std::optional<NodeIndex> select_target(const std::string& id, const CatalogEntry& entry,
-                                         const std::vector<NodeIndex>& intact_sources) const;
+                                         const std::vector<NodeIndex>& intact_sources,
+                                         const Queue* idle_queue = nullptr) const;
   void mark_overdue_copies();
   bool has_timely_copy(const std::string& id) const;
   bool can_start_copy(const std::string& id, NodeIndex target) const;
