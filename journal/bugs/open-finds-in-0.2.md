@@ -10,6 +10,9 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
 | `cycles --accounts-file` with 100,000 IBANs takes an idle node from 41 to 124 MiB, and to 166 MiB when repeated | The list is copied about ten times, from the JSON document to each part's request, and no budget counts a copy | Send the list to a node once per query, and count it as reader memory |
 | Eight `members --limit 10000` with IDs of 1,000 bytes take a node of 128 MiB to 141 MiB beside a job | A page is limited in rows | End a page at a byte limit, since it has a cursor |
+| With a node-local manifest `day.csv` without a size, receive the current copy as `day.4711.csv.part`. The job reads another node's outdated copy. At fdd1f862 it stalled | `may_match_sizeless_entry` takes any other name with an entry's extension for another file | Await every file in transit, so that [unrelated ones stall the job](unrelated-file-in-transit-stalled-a-job.md) again |
+| With such a manifest, break the input disk of a running node that holds no file. The job completes, but every repeated `submit` exits with 5 | `find_node_local_difference` needs the listing of every node that is up | Skip a node that the job itself has skipped |
+| Request `accounts?top=3` of 118,000 accounts without an index, and close the sending direction. The answer is 503. At fdd1f862 it was 200 | [The check for a closed connection](top-accounts-kept-memory-and-slots.md) starts after the first step of a scan | Start it after about 10 s |
 
 One lead was no bug: that with a umask of 077, a second user's overwrite of an export exits with 2 and leaves no `_SUCCESS`. That user cannot read the earlier export, so it is refused.
 After a complete export, and after an overwrite killed at each of nine points, the refusal never removed `_SUCCESS`. It was missing only where SIGKILL had hidden it, which is a known issue.

@@ -1,6 +1,6 @@
 # The losses and wrong answers that the release recorded as limits
 
-The manual and the journal of 7a19867 admit the cases below. A model that wrote none of the code looked for each at `1889f2e2`.
+The manual and the journal of 7a19867 admit the cases below. A model that wrote none of the code looked for each at `1889f2e2`, and another updated this list at `bbaad26f`.
 **Every verdict comes from reading.** Nothing was built or run, so the steps are untried, and a named test was seen to exist, not to pass.
 [The comparison of the manuals](../promises.md) has the promises. Paths are below `src/`.
 
@@ -19,7 +19,8 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 - **Since then,** [every seed has a copy](archived-job-was-lost-beside-intact-seeds.md), which narrows this case.
 - **Steps.** Complete five jobs, remove all copies of the first one's manifest, and fail over. Its cycles are unavailable although its segments are intact.
 - **Smallest fix.** None is small. A loader could accept the job's segments from the nodes' inventories if their digests add up to the record's.
-  It would also have to rebuild the ranges, the pieces' roles and the component table's layout, which only the manifest has. This was not tried. `test_status_reports_a_destroyed_blob_that_cannot_be_recomputed` shows the loss, which the status reports.
+  It would also have to rebuild the ranges, the pieces' roles and the component table's layout, which only the manifest has. This was not tried. The status reports the loss (`test_status_reports_a_destroyed_blob_that_cannot_be_recomputed`).
+- **Expected failure.** `test_archived_job_outlives_every_copy_of_its_manifest`.
 
 ### A page of `members` scans the component table
 
@@ -40,15 +41,16 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 | Named columns turned off the check for one account number at two banks | [`two-banks`](named-columns-turned-off-the-bank-check.md) | `AccountIdentityTest.ComparesBanksUnlessTheSelectedColumnsIncludeThem` |
 | A day of 25 hours was read as one of 24 | [The period reaches to the next directory](day-of-25-hours.md) | `TimeSelectionTest.PeriodWithAClockChangeReachesToTheNextDirectory` |
 | `--max-rejected-rows` skipped a transfer that looks like a trailer | [The row is ambiguous](transfer-like-a-trailer.md) | `TextEvidenceTest.NeverSkipsARowOfPossibleAccountsThatStatesTheRowCount` |
-| An outdated node-local copy satisfied a manifest without sizes | [The job awaits the other nodes](outdated-node-local-copy.md), but only for `--dead-timeout` | `NodeLocalManifestTest` |
+| An outdated node-local copy satisfied a manifest without sizes | [The job awaits the other nodes](outdated-node-local-copy.md), but only for `--dead-timeout`, and [also after a short outage](short-outage-hid-a-node-local-copy.md). A current copy that arrives under another name is [still open](open-finds-in-0.2.md) | `NodeLocalManifestTest` |
+| An archived job was lost with the three to five holders of its manifest | [Every seed has a copy](archived-job-was-lost-beside-intact-seeds.md); the loss of all copies is listed above | `test_archived_jobs_outlive_the_manifests_on_all_nodes_but_one_seed` |
 | A repeated `submit` trusted a clock once no change token remained | [It exits with 5](resubmission-trusted-a-clock.md) | `InputChecksTest.ResubmissionOutlivesTheNodesThatListedTheInput` |
 | A seed that the override left out returned with its log | The override forks a [timeline](../timelines.md), and a log past the fork is discarded | `Timeline.ComparisonLeavesOutAnAbandonedLogOfAnyTerm` and `AbandonedDiskTest.IsDiscardedAfterARollbackOfAllMembers`. No test with processes was found for a seed that was left out |
 | An upgrade after an override did not wait for the workers | That flag is deleted. The first start needs reports from most workers, whose logs are migrated. One of three is still not awaited, by the rule of the witnesses | `MissedWritesTest.MetadataOfAnEarlierReleaseWaitsForItsRecordedWorkers`, `test_upgrade_waits_for_one_of_two_workers` |
 | The project's own clients took a cut stream for a whole one | The command line and the page require the end line, and Python the last batch | `ApiClientTest.AStreamWithoutItsEndLineIsIncompleteWhateverItsFraming` |
-| A copy with a bad sector counted as healthy after a restart and during a decommissioning | [Verification, and a stored scrub position](damaged-copy-counted-as-healthy.md) | `CopyVerifierTest`, `UnreadableCopyTest.ScrubberVerifiesAnUnreadableCopyFirstAfterARestart` |
+| A copy with a bad sector counted as healthy after a restart and during a decommissioning | [Verification, and a stored scrub position](damaged-copy-counted-as-healthy.md). [A drain verifies too](drain-left-the-last-intact-copy.md) | `CopyVerifierTest`, `DamagedCopyDrainTest`, `UnreadableCopyTest.ScrubberVerifiesAnUnreadableCopyFirstAfterARestart` |
 | Two seed disks failed before the first had caught up | [The witnesses are asked](two-seed-disks-lost-a-job-silently.md) | `test_rolled_back_lagging_and_wiped_seeds_report_the_loss` |
 | Containers on one host counted as machines | [Their boot ID unites them](containers-counted-as-machines.md) | `ContainerHostsTest` |
-| An interrupted overwrite left neither export | [An undo log](interrupted-overwrite-leaves-neither-export.md); on S3, one export's parts always remain | `InterruptedOverwriteTest`, `test_s3_overwrite_that_cannot_publish_keeps_the_earlier_parts` |
+| An interrupted overwrite left neither export | [An undo log](interrupted-overwrite-leaves-neither-export.md); on S3, one export's parts always remain. A missing `_SUCCESS` on S3 or after SIGKILL is a known issue | `InterruptedOverwriteTest`, `test_s3_overwrite_that_cannot_publish_keeps_the_earlier_parts` |
 | An archive that was later cut between two blocks verified | [Markers](archive-cut-between-blocks-verified.md); earlier archives have no fix | `test_archive_that_is_cut_between_two_blocks_is_refused` |
 | Gathering 2^32 edges overflowed the SCC phase's offsets | [A cap](scc-gather-overflowed-its-offsets.md) | `SccMemoryPlanTest.AHugeBudgetKeepsEveryCapacityWithin32BitOffsets` |
 
@@ -70,6 +72,7 @@ Refusing any of these would refuse its valid twin. The limits in `docs/input.md`
 | A download with a suffix like a hash or a date | A rotated or hashed file | `--manifest` with sizes | `TellsAHashSuffixFromATemporaryName` |
 | `H,ACME,PAYMENTS` among names, and the commented row `#1234,...` | A transfer of the type H; a reference | Export without them | None found |
 | The header `0,1` above IDs below 100 | The edge from 0 to 1 | `--header` | None found |
+| A time that is truncated to minutes, beside a bound with seconds | [A time whose zero seconds are omitted](bound-inside-an-hour-or-a-minute.md) | Bounds at whole minutes | `TransferValuesTest.ATimeWithMinutesIsAnInstant` |
 | A trailer with ordinary IDs | A transfer | Export without it | None found |
 | A last ID that is cut to a usual size | A shorter ID | `--manifest` with sizes | None found |
 
