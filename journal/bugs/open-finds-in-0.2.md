@@ -1,6 +1,6 @@
 # Open finds in version 0.2
 
-Models that wrote none of the code found these with real processes. Each repeated, and passed without its trigger. No fix has been tried, for lack
+Models that wrote none of the code found these with real processes. Each repeated, and passed without its trigger. No fix has been made, for lack
 of time. [The known issues](../../docs/known-issues.md) have their effects. The causes come from reading.
 
 | Steps | Cause | Likely fix |
@@ -9,6 +9,10 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered. `EtcdStore.KnownIssueSingleFailuresOfLiveMembersRotateTheSilentOneForward` shows the rotation |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
 | `cycles --accounts-file` with 100,000 IBANs takes an idle node from 41 to 124 MiB, and to 166 MiB when repeated | The list is copied about ten times, from the JSON document to each part's request, and no budget counts a copy | Send the list to a node once per query, and count it as reader memory |
+| Drain one copyset of 15 nodes while a staying worker's fsync takes 4 to 14 s. The drain times out, and 17 to 25 of 567 blobs keep one copy. At fdd1f862 only its two targets mattered, but 71 blobs did then | First copies go to all nodes, so each is the policy's target for some second copies, which wait for it | Let second copies take an idle target too. On a scratch build at most 2 blobs kept one copy |
+| With 150 archived jobs, drain a worker, restart it, flip bits in another worker's blobs, and drain the first again. About ten blobs keep one intact copy | The postponed audit of the first drain stays, and `ArchiveAuditor::compute_shortage` returns its old result | Erase an audit that is not running once the job's digest is the stored one again |
+| Replace `manifest.json` during the commit of a first export, and send SIGINT. The new file is removed | `withdraw_entry` compares only names | Log the new files' sizes |
+| Eight clients stop reading large pages of a node with four slots. Another page fails after 30 s | Queued stalled clients inherit the slots, and two timeouts of 25 s exceed that of the queue | None is small: [a shorter timeout disconnects slow readers](slow-readers-of-large-pages-were-disconnected.md) |
 | Eight `members --limit 10000` with IDs of 1,000 bytes take a node of 128 MiB to 141 MiB beside a job | A page is limited in rows | End a page at a byte limit, since it has a cursor |
 | With a node-local manifest `day.csv` without a size, receive the current copy as `day.4711.csv.part`. The job reads another node's outdated copy. At fdd1f862 it stalled | `may_match_sizeless_entry` takes any other name with an entry's extension for another file | Await every file in transit, so that [unrelated ones stall the job](unrelated-file-in-transit-stalled-a-job.md) again |
 | With such a manifest, break the input disk of a running node that holds no file. The job completes, but every repeated `submit` exits with 5 | `find_node_local_difference` needs the listing of every node that is up | Skip a node that the job itself has skipped |

@@ -17,3 +17,4 @@ All cases need a node-local manifest without sizes.
 
 **Cost.** A repeated `submit` of such a job exits with 5 for `--dead-timeout` after any node has stopped, and again after a failover while that node
 stays down. It also does so until a running node that cannot list its files is repaired, stopped or decommissioned. `wait` is unaffected.
+While a running node cannot list, the job takes five rounds, and the healthy nodes hash their files in each.
