@@ -36,7 +36,7 @@ Paths are below `docs/`. Speeds and mechanisms are left out. The ranks are those
 | 13 | F5 | guarantees.md: a blob is recomputed "if the input files are unchanged"; restore them "with their modification times" | The advice remains, but known-issues.md has "Restored input is refused as changed" | Yes |
 | 14 | P5, F2 | No bound but 4 s of cached names | known-issues.md: "Lookups fail on an overloaded machine", "A failover can take minutes while the quorum needs slow disks", "A coordinator that is always over 1 s late detects no silent node" | Yes |
 | 16 | O4, C4 | operations.md: "`submit` returns to the same job, while its input files are unchanged" | It also exits with 5 while most nodes are down, or if no node that listed the input remains and it cannot compare the files. It fails while a blob is unreachable (internals/recomputation.md). Two identical files in a node-local manifest stall the queue | Yes |
-| 17 | O16 | CHANGELOG.md: a node exits within about 20 s of SIGTERM, even if a mount hangs | The bound is `--drain-timeout`, 25 s. A node with many blobs uses all of it, because [the other copies are read](bugs/drain-left-the-last-intact-copy.md) | No |
+| 17 | O16 | CHANGELOG.md: a node exits within about 20 s of SIGTERM, even if a mount hangs | The bound is `--drain-timeout`, 25 s. A node with many blobs uses all of it, because [the other copies are read](bugs/drain-left-the-last-intact-copy.md). So may one beside a slow disk | No |
 | 22 | I3, I4 | input.md: `--manifest` does not wait for every node | If a node-local entry has no size, the job waits for each node for `--dead-timeout`, and for files in transit without a timeout. A repeated `submit` exits with 5 meanwhile, and for as long as a running node cannot list. This replaced a wrong answer | Yes: [outdated copies](bugs/outdated-node-local-copy.md) |
 
 ### Memory, refusals and exit codes
@@ -50,7 +50,7 @@ Paths are below `docs/`. Speeds and mechanisms are left out. The ranks are those
 
 The manual no longer states these, although the code still has them: the log event `delete_requested`, and the protection of the AWS configuration. It also omits the 32 s after which a hung copy is replaced.
 
-Of the 46 known issues, 11 have no expected failure. In two more, the test shows only a part.
+Of the 50 known issues, 15 have no expected failure. In two more, the test shows only a part.
 
 ## Restored
 
