@@ -144,6 +144,7 @@ uint64_t AccountListing::write_all_accounts() {
 }
 
 uint64_t AccountListing::write_top_accounts(uint64_t count_max, const TopAccountOptions& options) {
+  const auto cancellation_time = std::chrono::steady_clock::now() + options.cancellation_delay;
   uint64_t written_count = 0;
   for (std::optional<TopAccounts::Entry> last_entry; written_count < count_max;) {
     const uint64_t pass_count = std::min(count_max - written_count, kTopCountPerPassMax);
@@ -158,8 +159,8 @@ uint64_t AccountListing::write_top_accounts(uint64_t count_max, const TopAccount
     } else {
       uint64_t hash_first = 0;
       do {
-        // A client may close its sending direction after the request, so a short listing is never cancelled.
-        if (hash_first != 0 && !can_use_index() && options.is_cancelled && options.is_cancelled())
+        if (!can_use_index() && std::chrono::steady_clock::now() >= cancellation_time &&
+            options.is_cancelled && options.is_cancelled())
           throw Error(ErrorCode::kAborted, "the client has closed its connection");
         writer_.run_producer([&](const TextSink&) { hash_first = visit_step(hash_first, add_row) + 1; });
       } while (hash_first != 0 && !(count_max <= kIndexedTopCount && can_use_index()));

@@ -17,6 +17,8 @@ struct TopAccountOptions {
   size_t pass_bytes_max = SIZE_MAX;
   // If set, it is polled between the steps of a scan, because a pass may write nothing for hours.
   std::function<bool()> is_cancelled;
+  // A client may close its sending direction after the request, so a shorter listing is never cancelled.
+  std::chrono::seconds cancellation_delay{10};
 };
 
 class AccountListing {

@@ -246,8 +246,11 @@ TEST_P(QuestionTest, ListsTheTopAccountsInPassesOfFewBytes) {
     EXPECT_EQ(list_accounts(top_count), format_expected_accounts(top_count));
 }
 
-TEST_P(QuestionTest, OnlyAScanForTheTopAccountsIsCancelled) {
+TEST_P(QuestionTest, OnlyALongScanForTheTopAccountsIsCancelled) {
   top_options.is_cancelled = [] { return true; };
+  top_options.cancellation_delay = std::chrono::hours(1);
+  EXPECT_EQ(list_accounts(10), format_expected_accounts(10));
+  top_options.cancellation_delay = {};
   if (job->index) {
     EXPECT_EQ(list_accounts(5000), format_expected_accounts(5000));
   } else {
