@@ -25,4 +25,4 @@ every nightly job with such a manifest at the first dead machine. Shared input h
 
 **Tests.** `NodeLocalManifestTest` and `NodeLocalManifestWithoutSizesAwaitsAFileInTransit`. `test_satisfied_manifest_needs_no_other_node` and `test_wait_fails_over_to_another_node` now state sizes.
 
-**Cost.** Such a job starts up to `--dead-timeout` later after a node's failure, and a leftover file in transit [with the name of an entry](unrelated-file-in-transit-stalled-a-job.md) stalls it.
+**Cost.** Such a job starts up to `--dead-timeout` later after a node's failure, and [any leftover file in transit](unrelated-file-in-transit-stalled-a-job.md) stalls it.

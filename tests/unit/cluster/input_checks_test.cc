@@ -563,7 +563,14 @@ TEST_F(NodeLocalManifestTest, ResubmissionWithoutSizesAwaitsANodeWithADiskFault)
   EXPECT_EQ(resubmit_job(), "");
 }
 
-// The next two are expected failures; see docs/known-issues.md.
+// The next three are expected failures; see docs/known-issues.md.
+TEST_F(NodeLocalManifestTest, KnownIssueResubmissionAwaitsANodeThatTheJobHasSkipped) {
+  views[1].listing_error_code = ErrorCode::kUnavailable;
+  submit_job(/*has_sizes=*/false);
+  freeze_job_input();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resubmit_job(), ""), "node 1:1 cannot list its files");
+}
+
 TEST_F(InputChecksTest, KnownIssueHungMountPreventsTheWaitForALaggingNode) {
   views[5].is_hung = true;
   on_listing_request = [&](NodeIndex node, const auto&) {

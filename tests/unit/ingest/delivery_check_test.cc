@@ -890,16 +890,13 @@ TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsAFileInTransit) {
   EXPECT_EQ(list_path("in").files_size(), 0);
 }
 
-TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsOnlyItsOwnNames) {
+TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsATemporaryNameOfAnyForm) {
   spec.set_node_local(true);
   parse_manifest("12 sized.csv\nfirst.csv\na.csv\nlong-name.csv", spec);
   reduce_manifest(spec);
-  for (const char* name : {".tomorrow.csv.Xk3b9Q", "tomorrow.csv.part", ".data.csv.Xk3b9Q", "sized.csv.part"})
-    write_file(std::string("in/") + name, kSecondPart);
-  EXPECT_EQ(list_path("in").files_size(), 0);
   for (const std::string name :
        {".a.csv.Xk3b9Q", "a.csv.4711.tmp", "new_a.csv.part", ".long-na.Xk3b9Q", "first.4711.tmp",
-        "first_20260105.part", "tmpk3j2h1x_.tmp", "Unconfirmed 4711.crdownload"}) {
+        "first.4711.csv.part", "tmpk3j2h1x_.csv.tmp", "Unconfirmed 4711.crdownload"}) {
     write_file("in/" + name, kSecondPart);
     EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, name));
     remove_path("in/" + name);
@@ -907,15 +904,12 @@ TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsOnlyItsOwnNames) {
 }
 
 // The last statement is an expected failure; see docs/known-issues.md.
-TEST_F(DeliveryCheckTest, KnownIssueLongManifestWithoutSizesAwaitsAnyFileInTransit) {
+TEST_F(DeliveryCheckTest, KnownIssueManifestWithoutSizesAwaitsAnyFileInTransit) {
   spec.set_node_local(true);
-  for (int index = 0; index < 10'000; ++index) spec.add_manifest()->set_name(fmt::format("{}.csv", index));
+  parse_manifest("today.csv", spec);
   reduce_manifest(spec);
-  EXPECT_EQ(spec.manifest_size(), 1);
-  write_file("in/.9999.csv.Xk3b9Q", kSecondPart);
-  EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "still being written"));
-  write_file("other/.tomorrow.csv.Xk3b9Q", kSecondPart);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(list_path("other")), "still being written");
+  write_file("in/.tomorrow.csv.Xk3b9Q", kSecondPart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(list_path("in")), "still being written");
 }
 
 TEST_F(DeliveryCheckTest, QueryMetadataIsSkippedOnlyIfTheJobDoesNotNameIt) {

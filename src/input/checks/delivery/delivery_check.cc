@@ -135,23 +135,6 @@ std::set<std::string> list_hashed_extensions(const std::map<std::string, ListedF
   return extensions;
 }
 
-// Whether the file in transit `name` may become that of a manifest entry without a size. A writer may add
-// text around the final name, shorten it or replace it, so only another name with an entry's extension shows
-// another file. True if reduce_manifest has removed entries.
-bool may_match_sizeless_entry(const InputSpec& spec, const std::string& name, const std::string& final_name) {
-  if (std::ranges::all_of(spec.manifest(), &ManifestEntry::has_size)) return false;
-  if (std::cmp_greater(spec.expect_files(), spec.manifest_size())) return true;
-  const std::string extension = std::filesystem::path(final_name).extension();
-  const auto has_extension = [&](const ManifestEntry& entry) { return entry.name().ends_with(extension); };
-  if (extension.empty() || std::ranges::none_of(spec.manifest(), has_extension)) return true;
-  return std::ranges::any_of(spec.manifest(), [&](const ManifestEntry& entry) {
-    if (entry.has_size()) return false;
-    const size_t index = name.rfind(entry.name());
-    return entry.name().starts_with(final_name) || final_name.starts_with(entry.name()) ||
-           (index != name.npos && (index == 0 || !is_alphanumeric(name[index - 1])));
-  });
-}
-
 // Whether the first of `files` that has rows may state their times itself. Absent if none has rows.
 std::optional<bool> find_time_column(InputFileSystem& file_system, InputSpec spec, auto files) {
   spec.set_has_partition_time(true);
@@ -856,7 +839,7 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
     // of a node-local file, which only its size reveals.
     const bool is_absence_revealed =
         !spec_.manifest().empty() &&
-        (!spec_.node_local() || !may_match_sizeless_entry(spec_, name, *final_name));
+        (!spec_.node_local() || std::ranges::all_of(spec_.manifest(), &ManifestEntry::has_size));
     if (files.contains(final_path) ? is_certainly_excluded(files, path)
                                    : is_absence_revealed || is_in_excluded_partition(files, path)) {
       files.erase(path);

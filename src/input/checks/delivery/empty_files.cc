@@ -18,8 +18,6 @@ namespace {
 constexpr uint64_t kEmptyStreamBytesMax = 512;
 // A header or a Parquet footer.
 constexpr uint64_t kRowlessFileBytesMax = 1 << 20;
-// The coordinator holds one copy of the manifest for each node's request.
-constexpr size_t kUnreducedManifestBytesMax = 64 << 10;
 
 // A fault of the file counts as content, since the reader reports it later.
 bool evaluate_for_valid_file(const auto& predicate) {
@@ -65,19 +63,10 @@ std::set<uint64_t> list_repeated_sizes(const InputSpec& spec) {
   return repeated_sizes;
 }
 
-// The names tell a node which files in transit the job awaits.
-bool should_keep_all_entries(const InputSpec& spec) {
-  if (!spec.node_local() || std::ranges::all_of(spec.manifest(), &ManifestEntry::has_size)) return false;
-  size_t manifest_bytes = 0;
-  for (const ManifestEntry& entry : spec.manifest()) manifest_bytes += entry.ByteSizeLong();
-  return manifest_bytes <= kUnreducedManifestBytesMax;
-}
-
 }  // namespace
 
 void reduce_manifest(InputSpec& spec) {
   if (!spec.manifest().empty()) spec.set_expect_files(spec.manifest_size());
-  if (should_keep_all_entries(spec)) return;
   const std::set<uint64_t> repeated_sizes = list_repeated_sizes(spec);
   std::map<uint64_t, size_t> kept_counts;  // by size
   google::protobuf::RepeatedPtrField<ManifestEntry> entries;
