@@ -17,7 +17,7 @@ Paths are below `docs/`. Speeds and mechanisms are left out. The ranks are those
 
 | Rank | Promise | The release | Today | After a failing run? |
 |--:|---|---|---|---|
-| 1 | P8, I1 | input.md: "A job either reads all of its input or fails" | That sentence is gone. guarantees.md: "An outdated view looks like a current one unless a node reports another, so the job reads it in the cases below", of which there are four. known-issues.md adds a current copy that arrives under another name, which has a possible fix and stalled the job at fdd1f862. The release behaved no better, but required that all nodes see the same files. A manifest guards against an outdated file of the same name only if the sizes are stated and differ | Yes: [silence](bugs/silence-counted-as-agreement.md) |
+| 1 | P8, I1 | input.md: "A job either reads all of its input or fails" | That sentence is gone. guarantees.md: "An outdated view looks like a current one unless a node reports another, so the job reads it in the cases below", of which there are four. The release behaved no better, but required that all nodes see the same files. A manifest guards against an outdated file of the same name only if the sizes are stated and differ | Yes: [silence](bugs/silence-counted-as-agreement.md) |
 | 2 | P9, P6 | guarantees.md: "Restoring older metadata on all seeds destroys no complete job". Two known issues named the exceptions | internals/witnesses.md has them as limits. One is new: "If most seeds are rolled back while another keeps running but has lagged since that backup, no report is awaited". Another is wider than the case without a possible fix: "The same holds while such nodes are down". A third: "A witness that is rolled back together with the seeds ... may complete a quorum without an entry". In each, a name may answer with another result | The second was a known issue |
 | 3 | F11 | metadata.md: after a majority stops, "Writes resume when **every** seed is back. A minority of the disks may be old, empty or damaged" | A majority now restarts alone. [Its entry](majority-restart.md) says that one rolled-back seed is then not covered "together with a rolled-back witness, or together with a replaced seed's old machine". The release lost no write in those cases, because it waited. It is a known issue without a test | No |
 | 4 | F11, O9 | metadata.md: two cases are not covered | internals/metadata.md adds: "The override is used while the seeds that it leaves out still form a quorum. Both parts of the cluster then continue" | It is the rest of a known issue |
@@ -37,7 +37,7 @@ Paths are below `docs/`. Speeds and mechanisms are left out. The ranks are those
 | 14 | P5, F2 | No bound but 4 s of cached names | known-issues.md: "Lookups fail on an overloaded machine", "A failover can take minutes while the quorum needs slow disks", "A coordinator that is always over 1 s late detects no silent node" | Yes |
 | 16 | O4, C4 | operations.md: "`submit` returns to the same job, while its input files are unchanged" | It also exits with 5 while most nodes are down, or if no node that listed the input remains and it cannot compare the files. It fails while a blob is unreachable (internals/recomputation.md). Two identical files in a node-local manifest stall the queue | Yes |
 | 17 | O16 | CHANGELOG.md: a node exits within about 20 s of SIGTERM, even if a mount hangs | The bound is `--drain-timeout`, 25 s. A node with many blobs uses all of it, because [the other copies are read](bugs/drain-left-the-last-intact-copy.md). So may one beside a slow disk | No |
-| 22 | I3, I4 | input.md: `--manifest` does not wait for every node | If a node-local entry has no size, the job waits for each node for `--dead-timeout`, and for files in transit without a timeout. A repeated `submit` exits with 5 meanwhile, and for as long as a running node cannot list. This replaced a wrong answer | Yes: [outdated copies](bugs/outdated-node-local-copy.md) |
+| 22 | I3, I4 | input.md: `--manifest` does not wait for every node | If a node-local entry has no size, the job waits for each node for `--dead-timeout`, and for any file in transit without a timeout. A repeated `submit` exits with 5 meanwhile, and for as long as a running node cannot list. This replaced a wrong answer | Yes: [outdated copies](bugs/outdated-node-local-copy.md) |
 
 ### Memory, refusals and exit codes
 
@@ -50,7 +50,7 @@ Paths are below `docs/`. Speeds and mechanisms are left out. The ranks are those
 
 The manual no longer states these, although the code still has them: the log event `delete_requested`, and the protection of the AWS configuration. It also omits the 32 s after which a hung copy is replaced.
 
-Of the 50 known issues, 15 have no expected failure. In two more, the test shows only a part.
+Of the 49 known issues, 13 have no expected failure. In two more, the test shows only a part.
 
 ## Restored
 

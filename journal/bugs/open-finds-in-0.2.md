@@ -14,9 +14,7 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | Replace `manifest.json` during the commit of a first export, and send SIGINT. The new file is removed | `withdraw_entry` compares only names | Log the new files' sizes |
 | Eight clients stop reading large pages of a node with four slots. Another page fails after 30 s | Queued stalled clients inherit the slots, and two timeouts of 25 s exceed that of the queue | None is small: [a shorter timeout disconnects slow readers](slow-readers-of-large-pages-were-disconnected.md) |
 | Eight `members --limit 10000` with IDs of 1,000 bytes take a node of 128 MiB to 141 MiB beside a job | A page is limited in rows | End a page at a byte limit, since it has a cursor |
-| With a node-local manifest `day.csv` without a size, receive the current copy as `day.4711.csv.part`. The job reads another node's outdated copy. At fdd1f862 it stalled | `may_match_sizeless_entry` takes any other name with an entry's extension for another file | Await every file in transit, so that [unrelated ones stall the job](unrelated-file-in-transit-stalled-a-job.md) again |
-| With such a manifest, break the input disk of a running node that holds no file. The job completes, but every repeated `submit` exits with 5 | `find_node_local_difference` needs the listing of every node that is up | Skip a node that the job itself has skipped |
-| Request `accounts?top=3` of 118,000 accounts without an index, and close the sending direction. The answer is 503. At fdd1f862 it was 200 | [The check for a closed connection](top-accounts-kept-memory-and-slots.md) starts after the first step of a scan | Start it after about 10 s |
+| With a node-local manifest without sizes, break the input disk of a running node that holds no file. The job completes, but every repeated `submit` exits with 5 | `find_node_local_difference` needs the listing of every node that is up | Skip a node that the job itself has skipped |
 
 One lead was no bug: that with a umask of 077, a second user's overwrite of an export exits with 2 and leaves no `_SUCCESS`. That user cannot read the earlier export, so it is refused.
 After a complete export, and after an overwrite killed at each of nine points, the refusal never removed `_SUCCESS`. It was missing only where SIGKILL had hidden it, which is a known issue.

@@ -41,7 +41,7 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 | Named columns turned off the check for one account number at two banks | [`two-banks`](named-columns-turned-off-the-bank-check.md) | `AccountIdentityTest.ComparesBanksUnlessTheSelectedColumnsIncludeThem` |
 | A day of 25 hours was read as one of 24 | [The period reaches to the next directory](day-of-25-hours.md) | `TimeSelectionTest.PeriodWithAClockChangeReachesToTheNextDirectory` |
 | `--max-rejected-rows` skipped a transfer that looks like a trailer | [The row is ambiguous](transfer-like-a-trailer.md) | `TextEvidenceTest.NeverSkipsARowOfPossibleAccountsThatStatesTheRowCount` |
-| An outdated node-local copy satisfied a manifest without sizes | [The job awaits the other nodes](outdated-node-local-copy.md), but only for `--dead-timeout`, and [also after a short outage](short-outage-hid-a-node-local-copy.md). A current copy that arrives under another name is [still open](open-finds-in-0.2.md) | `NodeLocalManifestTest` |
+| An outdated node-local copy satisfied a manifest without sizes | [The job awaits the other nodes](outdated-node-local-copy.md), but only for `--dead-timeout`, and [also after a short outage](short-outage-hid-a-node-local-copy.md) | `NodeLocalManifestTest` |
 | An archived job was lost with the three to five holders of its manifest | [Every seed has a copy](archived-job-was-lost-beside-intact-seeds.md); the loss of all copies is listed above | `test_archived_jobs_outlive_the_manifests_on_all_nodes_but_one_seed` |
 | A repeated `submit` trusted a clock once no change token remained | [It exits with 5](resubmission-trusted-a-clock.md) | `InputChecksTest.ResubmissionOutlivesTheNodesThatListedTheInput` |
 | A seed that the override left out returned with its log | The override forks a [timeline](../timelines.md), and a log past the fork is discarded | `Timeline.ComparisonLeavesOutAnAbandonedLogOfAnyTerm` and `AbandonedDiskTest.IsDiscardedAfterARollbackOfAllMembers`. No test with processes was found for a seed that was left out |
