@@ -119,3 +119,16 @@ The checker also reported four things that are no violations, and was corrected.
 | `cycles --account --reachable-only` gave an empty partial result for an unknown account | [The manual](../docs/results.md#partial-results) says so for an unreachable component table |
 | The list of excluded accounts of an unfinished job stayed on the disks after a restore had lost that job | Nobody had deleted the job, and [the absence of a record deletes no blob](../docs/internals/cluster.md#deletion-of-blobs). The space stays in use, and `delete` does not know the job |
 | A refusal for `--count-only` was taken for one about `--time-ordered` | The checker matched the job's options in the message |
+
+## The audit after the later fixes
+
+These results are for the code of d7c91431, on one machine of 32 cores.
+
+| Check | Result |
+|---|---|
+| A model that wrote none of the code recorded clients on 5 to 9 nodes under crashes, pauses, cuts, clock jumps, disk faults, wipes, drains and restores | No violation in 11 runs with 70,513 events, 693 complete jobs and 126 faults. The checker reported both replies that were planted in a record |
+| The campaign's seeds 0 to 299, in one run | 300 passed |
+| `powerlaw-300m` on 32 nodes, from the package | Exact |
+
+The checker was corrected once, because `wait --timeout` may exit with 3. One job lost every copy of its excluded accounts, and was submitted again as the manual says.
+The record has few stalled statuses and few requests during restores. It has no time-ordered job, external etcd, upgrade, bit flip or drain beside many archived jobs.
